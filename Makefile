@@ -1,5 +1,5 @@
 # `make test` is all that CI runs.
-.PHONY: build compile-releases test quick same-traces soak test-full-load test-slow-stories outside prerequisites postgres chromium spin shellcheck
+.PHONY: build compile-releases compile-steppable test quick same-traces soak test-full-load test-slow-stories outside prerequisites postgres chromium spin shellcheck
 .PHONY: lint lint-go lint-shell generate generated vulnerabilities peers mutants fuzz fuzz-fixed
 
 install = GOBIN=$(CURDIR)/bin go install
@@ -21,6 +21,11 @@ test-%:
 compile-releases:
 	source=$$(mktemp -d); git archive 30ebb663 | tar -x -C $$source && go -C $$source build -trimpath -buildvcs=false ./cmd/sluice; \
 	status=$$?; rm -rf $$source; exit $$status
+
+# Likewise for the checks that step a node's clock. They change Go's package time, so all that imports it is compiled again.
+compile-steppable:
+	into=$$(mktemp -d); PYTHONPATH=internal/lab/repro/scripts python3 -B -c "import rig; rig.build_with_steppable_clock('.', '$$into')"; \
+	status=$$?; rm -rf $$into; exit $$status
 
 # Judges a change to the protocol within a minute, and needs only Go.
 quick:

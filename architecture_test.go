@@ -7,25 +7,20 @@ import (
 	"testing"
 )
 
-func TestTheArchitectureNamesEveryPackageAndNoMissingFile(t *testing.T) {
-	page, err := os.ReadFile("docs/architecture.md")
-	if err != nil {
-		t.Fatal(err)
-	}
+func TestTheMapOfTheCodeNamesEveryPackageAndNoMissingFile(t *testing.T) {
+	page := read(t, "docs/protocol/code.md")
 	for _, pattern := range []string{"internal/*", "internal/lab/*"} {
 		dirs, _ := filepath.Glob(pattern)
 		for _, dir := range dirs {
-			if !regexp.MustCompile("[`/]" + filepath.Base(dir) + "[`/]").Match(page) {
-				t.Errorf("docs/architecture.md does not name %s", dir)
+			if !regexp.MustCompile("[`/]" + filepath.Base(dir) + "[`/]").MatchString(page) {
+				t.Errorf("docs/protocol/code.md does not name %s", dir)
 			}
 		}
 	}
-	for _, page := range []string{"docs/architecture.md", "docs/protocol/code.md"} {
-		for _, file := range regexp.MustCompile(`\w+/[\w/]+\.go`).FindAllString(read(t, page), -1) {
-			_, atRoot := os.Stat(file)
-			if _, internal := os.Stat("internal/" + file); atRoot != nil && internal != nil {
-				t.Errorf("%s names %s, which does not exist", page, file)
-			}
+	for _, file := range regexp.MustCompile(`\w+/[\w/]+\.go`).FindAllString(page, -1) {
+		_, atRoot := os.Stat(file)
+		if _, internal := os.Stat("internal/" + file); atRoot != nil && internal != nil {
+			t.Errorf("docs/protocol/code.md names %s, which does not exist", file)
 		}
 	}
 }

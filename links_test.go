@@ -57,11 +57,10 @@ func TestEveryDocumentThatIsCitedExists(t *testing.T) {
 	}
 }
 
-func TestEveryPageIsInTheSitesNavigation(t *testing.T) {
+func TestEveryPageOfTheManualIsInTheSitesNavigation(t *testing.T) {
 	navigation := read(t, "mkdocs.yml")
 	for _, file := range repositoryFiles(t) {
-		page, inDocs := strings.CutPrefix(file, "docs/")
-		if inDocs && path.Ext(page) == ".md" && !strings.Contains(navigation, ": "+page+"\n") {
+		if path.Dir(file) == "docs" && path.Ext(file) == ".md" && !strings.Contains(navigation, ": "+path.Base(file)+"\n") {
 			t.Errorf("add %s to nav in mkdocs.yml", file)
 		}
 	}

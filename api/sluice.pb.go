@@ -29,7 +29,7 @@ const (
 
 // Fence is how a client on a stream takes part in chains: see docs/protocol/chains.md. A repair with `pending` has values that
 // may never commit, and the run that it starts is fenced. That run may only make calls, reuse recorded steps and answers, and commit or decline.
-// It ends at any other step, question or output, at any answer that is FAILED, and at any error that is no decline.
+// It ends at any other step or question, at a snapshot or an output, at any answer that is FAILED, and at any error that is no decline.
 // Unless it commits or its decline is accepted, it is forgotten: the next Repair is about the last run that was not fenced.
 type Fence int32
 
@@ -857,7 +857,7 @@ func (x Replica_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Replica_State.Descriptor instead.
 func (Replica_State) EnumDescriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{65, 0}
+	return file_api_sluice_proto_rawDescGZIP(), []int{66, 0}
 }
 
 type Event_Kind int32
@@ -924,7 +924,7 @@ func (x Event_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Event_Kind.Descriptor instead.
 func (Event_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{76, 0}
+	return file_api_sluice_proto_rawDescGZIP(), []int{77, 0}
 }
 
 type Owed_State int32
@@ -979,7 +979,7 @@ func (x Owed_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Owed_State.Descriptor instead.
 func (Owed_State) EnumDescriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{85, 0}
+	return file_api_sluice_proto_rawDescGZIP(), []int{86, 0}
 }
 
 type ResolveRequest_Action int32
@@ -1053,7 +1053,7 @@ func (x ResolveRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ResolveRequest_Action.Descriptor instead.
 func (ResolveRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{89, 0}
+	return file_api_sluice_proto_rawDescGZIP(), []int{90, 0}
 }
 
 type ApprovalDecision_Kind int32
@@ -1102,7 +1102,7 @@ func (x ApprovalDecision_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ApprovalDecision_Kind.Descriptor instead.
 func (ApprovalDecision_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{104, 0}
+	return file_api_sluice_proto_rawDescGZIP(), []int{105, 0}
 }
 
 type ListHistoryRequest_State int32
@@ -1157,7 +1157,7 @@ func (x ListHistoryRequest_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ListHistoryRequest_State.Descriptor instead.
 func (ListHistoryRequest_State) EnumDescriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{106, 0}
+	return file_api_sluice_proto_rawDescGZIP(), []int{107, 0}
 }
 
 type HistoryDelivery_Result int32
@@ -1212,7 +1212,7 @@ func (x HistoryDelivery_Result) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use HistoryDelivery_Result.Descriptor instead.
 func (HistoryDelivery_Result) EnumDescriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{114, 0}
+	return file_api_sluice_proto_rawDescGZIP(), []int{115, 0}
 }
 
 // Welcome tells a worker what it may call.
@@ -2706,8 +2706,10 @@ type ToolDeclaration struct {
 	// It is no part of the contract.
 	ResultSchemaJson string                       `protobuf:"bytes,10100,opt,name=result_schema_json,json=resultSchemaJson,proto3" json:"result_schema_json,omitempty"`
 	ApprovalAbove    []*ToolDeclaration_Threshold `protobuf:"bytes,12801,rep,name=approval_above,json=approvalAbove,proto3" json:"approval_above,omitempty"` // with approval_ms
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The optional arguments that the function has gained beside workers which lack them. Only the cluster sets this.
+	AddedArguments []string `protobuf:"bytes,13500,rep,name=added_arguments,json=addedArguments,proto3" json:"added_arguments,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ToolDeclaration) Reset() {
@@ -2876,6 +2878,13 @@ func (x *ToolDeclaration) GetResultSchemaJson() string {
 func (x *ToolDeclaration) GetApprovalAbove() []*ToolDeclaration_Threshold {
 	if x != nil {
 		return x.ApprovalAbove
+	}
+	return nil
+}
+
+func (x *ToolDeclaration) GetAddedArguments() []string {
+	if x != nil {
+		return x.AddedArguments
 	}
 	return nil
 }
@@ -3172,6 +3181,8 @@ type BeginRequest struct {
 	// service is asked twice. Any may be left out, as they must be if they do not fit in
 	// one message. The reads behind those are then made again.
 	Receipts [][]byte `protobuf:"bytes,8,rep,name=receipts,proto3" json:"receipts,omitempty"`
+	// After a repair, the run that the worker is in. Otherwise a gateway takes it to be in the last fenced run that they name.
+	Run uint32 `protobuf:"varint,13300,opt,name=run,proto3" json:"run,omitempty"`
 	// The agent's span, in W3C's form, under which the gateway puts its own if it is
 	// sampled. A unary call may give it in the header of this name.
 	Traceparent string `protobuf:"bytes,9,opt,name=traceparent,proto3" json:"traceparent,omitempty"`
@@ -3279,6 +3290,13 @@ func (x *BeginRequest) GetReceipts() [][]byte {
 		return x.Receipts
 	}
 	return nil
+}
+
+func (x *BeginRequest) GetRun() uint32 {
+	if x != nil {
+		return x.Run
+	}
+	return 0
 }
 
 func (x *BeginRequest) GetTraceparent() string {
@@ -6872,6 +6890,7 @@ type Status struct {
 	UnfitSubmissions   uint64                 `protobuf:"varint,1040,opt,name=unfit_submissions,json=unfitSubmissions,proto3" json:"unfit_submissions,omitempty"`   // those of the parked whose input no live worker can parse
 	RunningSubmissions uint64                 `protobuf:"varint,12200,opt,name=running_submissions,json=runningSubmissions,proto3" json:"running_submissions,omitempty"`
 	SubmissionsWaitFor []string               `protobuf:"bytes,12201,rep,name=submissions_wait_for,json=submissionsWaitFor,proto3" json:"submissions_wait_for,omitempty"` // what is full or has halted, and so keeps some from starting
+	Names              []*NameStatus          `protobuf:"bytes,13602,rep,name=names,proto3" json:"names,omitempty"`                                                       // the longest wait first; only with members
 	AsleepSubmissions  uint64                 `protobuf:"varint,1350,opt,name=asleep_submissions,json=asleepSubmissions,proto3" json:"asleep_submissions,omitempty"`
 	ShelfBytes         uint64                 `protobuf:"varint,1351,opt,name=shelf_bytes,json=shelfBytes,proto3" json:"shelf_bytes,omitempty"`             // what the work that waits on disk counts towards its bound
 	EarlySignals       uint64                 `protobuf:"varint,1370,opt,name=early_signals,json=earlySignals,proto3" json:"early_signals,omitempty"`       // signals that are kept for ids which have not been submitted, and
@@ -7086,6 +7105,13 @@ func (x *Status) GetSubmissionsWaitFor() []string {
 	return nil
 }
 
+func (x *Status) GetNames() []*NameStatus {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
 func (x *Status) GetAsleepSubmissions() uint64 {
 	if x != nil {
 		return x.AsleepSubmissions
@@ -7205,6 +7231,76 @@ func (x *Status) GetHasBeenAtLevel3() bool {
 	return false
 }
 
+// NameStatus is about a name of submitted workflows, which a live worker offers or a submission has.
+type NameStatus struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Name      string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Workers   uint32                 `protobuf:"varint,2,opt,name=workers,proto3" json:"workers,omitempty"`                      // that offer it, and are neither starting nor stopping
+	FreeSlots uint64                 `protobuf:"varint,3,opt,name=free_slots,json=freeSlots,proto3" json:"free_slots,omitempty"` // of those. A worker's slots serve all its names
+	// How long its oldest due submission has waited for a worker, if one is due. With over 256 keys, an older one may be missed.
+	OldestDueMs   *int64 `protobuf:"varint,4,opt,name=oldest_due_ms,json=oldestDueMs,proto3,oneof" json:"oldest_due_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NameStatus) Reset() {
+	*x = NameStatus{}
+	mi := &file_api_sluice_proto_msgTypes[61]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NameStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NameStatus) ProtoMessage() {}
+
+func (x *NameStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_api_sluice_proto_msgTypes[61]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NameStatus.ProtoReflect.Descriptor instead.
+func (*NameStatus) Descriptor() ([]byte, []int) {
+	return file_api_sluice_proto_rawDescGZIP(), []int{61}
+}
+
+func (x *NameStatus) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *NameStatus) GetWorkers() uint32 {
+	if x != nil {
+		return x.Workers
+	}
+	return 0
+}
+
+func (x *NameStatus) GetFreeSlots() uint64 {
+	if x != nil {
+		return x.FreeSlots
+	}
+	return 0
+}
+
+func (x *NameStatus) GetOldestDueMs() int64 {
+	if x != nil && x.OldestDueMs != nil {
+		return *x.OldestDueMs
+	}
+	return 0
+}
+
 // PreparedTransaction is one database's part of a commit over several. It keeps its rows locked until it is ended.
 type PreparedTransaction struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -7219,7 +7315,7 @@ type PreparedTransaction struct {
 
 func (x *PreparedTransaction) Reset() {
 	*x = PreparedTransaction{}
-	mi := &file_api_sluice_proto_msgTypes[61]
+	mi := &file_api_sluice_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7231,7 +7327,7 @@ func (x *PreparedTransaction) String() string {
 func (*PreparedTransaction) ProtoMessage() {}
 
 func (x *PreparedTransaction) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[61]
+	mi := &file_api_sluice_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7244,7 +7340,7 @@ func (x *PreparedTransaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PreparedTransaction.ProtoReflect.Descriptor instead.
 func (*PreparedTransaction) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{61}
+	return file_api_sluice_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *PreparedTransaction) GetService() string {
@@ -7299,7 +7395,7 @@ type Home struct {
 
 func (x *Home) Reset() {
 	*x = Home{}
-	mi := &file_api_sluice_proto_msgTypes[62]
+	mi := &file_api_sluice_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7311,7 +7407,7 @@ func (x *Home) String() string {
 func (*Home) ProtoMessage() {}
 
 func (x *Home) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[62]
+	mi := &file_api_sluice_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7324,7 +7420,7 @@ func (x *Home) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Home.ProtoReflect.Descriptor instead.
 func (*Home) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{62}
+	return file_api_sluice_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *Home) GetNumber() uint32 {
@@ -7393,7 +7489,7 @@ type AddHomeRequest struct {
 
 func (x *AddHomeRequest) Reset() {
 	*x = AddHomeRequest{}
-	mi := &file_api_sluice_proto_msgTypes[63]
+	mi := &file_api_sluice_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7405,7 +7501,7 @@ func (x *AddHomeRequest) String() string {
 func (*AddHomeRequest) ProtoMessage() {}
 
 func (x *AddHomeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[63]
+	mi := &file_api_sluice_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7418,7 +7514,7 @@ func (x *AddHomeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddHomeRequest.ProtoReflect.Descriptor instead.
 func (*AddHomeRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{63}
+	return file_api_sluice_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *AddHomeRequest) GetNumber() uint32 {
@@ -7443,7 +7539,7 @@ type AddHomeResponse struct {
 
 func (x *AddHomeResponse) Reset() {
 	*x = AddHomeResponse{}
-	mi := &file_api_sluice_proto_msgTypes[64]
+	mi := &file_api_sluice_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7455,7 +7551,7 @@ func (x *AddHomeResponse) String() string {
 func (*AddHomeResponse) ProtoMessage() {}
 
 func (x *AddHomeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[64]
+	mi := &file_api_sluice_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7468,7 +7564,7 @@ func (x *AddHomeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddHomeResponse.ProtoReflect.Descriptor instead.
 func (*AddHomeResponse) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{64}
+	return file_api_sluice_proto_rawDescGZIP(), []int{65}
 }
 
 // Replica is what a replica says of itself to the gateway that was asked.
@@ -7488,7 +7584,7 @@ type Replica struct {
 
 func (x *Replica) Reset() {
 	*x = Replica{}
-	mi := &file_api_sluice_proto_msgTypes[65]
+	mi := &file_api_sluice_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7500,7 +7596,7 @@ func (x *Replica) String() string {
 func (*Replica) ProtoMessage() {}
 
 func (x *Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[65]
+	mi := &file_api_sluice_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7513,7 +7609,7 @@ func (x *Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replica.ProtoReflect.Descriptor instead.
 func (*Replica) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{65}
+	return file_api_sluice_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *Replica) GetId() uint64 {
@@ -7590,7 +7686,7 @@ type ReplicaHealth struct {
 
 func (x *ReplicaHealth) Reset() {
 	*x = ReplicaHealth{}
-	mi := &file_api_sluice_proto_msgTypes[66]
+	mi := &file_api_sluice_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7602,7 +7698,7 @@ func (x *ReplicaHealth) String() string {
 func (*ReplicaHealth) ProtoMessage() {}
 
 func (x *ReplicaHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[66]
+	mi := &file_api_sluice_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7615,7 +7711,7 @@ func (x *ReplicaHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaHealth.ProtoReflect.Descriptor instead.
 func (*ReplicaHealth) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{66}
+	return file_api_sluice_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *ReplicaHealth) GetSick() bool {
@@ -7689,7 +7785,7 @@ type UpgradeRequest struct {
 
 func (x *UpgradeRequest) Reset() {
 	*x = UpgradeRequest{}
-	mi := &file_api_sluice_proto_msgTypes[67]
+	mi := &file_api_sluice_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7701,7 +7797,7 @@ func (x *UpgradeRequest) String() string {
 func (*UpgradeRequest) ProtoMessage() {}
 
 func (x *UpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[67]
+	mi := &file_api_sluice_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7714,7 +7810,7 @@ func (x *UpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpgradeRequest.ProtoReflect.Descriptor instead.
 func (*UpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{67}
+	return file_api_sluice_proto_rawDescGZIP(), []int{68}
 }
 
 type UpgradeResponse struct {
@@ -7726,7 +7822,7 @@ type UpgradeResponse struct {
 
 func (x *UpgradeResponse) Reset() {
 	*x = UpgradeResponse{}
-	mi := &file_api_sluice_proto_msgTypes[68]
+	mi := &file_api_sluice_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7738,7 +7834,7 @@ func (x *UpgradeResponse) String() string {
 func (*UpgradeResponse) ProtoMessage() {}
 
 func (x *UpgradeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[68]
+	mi := &file_api_sluice_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7751,7 +7847,7 @@ func (x *UpgradeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpgradeResponse.ProtoReflect.Descriptor instead.
 func (*UpgradeResponse) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{68}
+	return file_api_sluice_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *UpgradeResponse) GetLevel() uint32 {
@@ -7774,7 +7870,7 @@ type Gateway struct {
 
 func (x *Gateway) Reset() {
 	*x = Gateway{}
-	mi := &file_api_sluice_proto_msgTypes[69]
+	mi := &file_api_sluice_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7786,7 +7882,7 @@ func (x *Gateway) String() string {
 func (*Gateway) ProtoMessage() {}
 
 func (x *Gateway) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[69]
+	mi := &file_api_sluice_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7799,7 +7895,7 @@ func (x *Gateway) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gateway.ProtoReflect.Descriptor instead.
 func (*Gateway) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{69}
+	return file_api_sluice_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *Gateway) GetName() string {
@@ -7850,13 +7946,14 @@ type ServiceStatus struct {
 	LastErrorAgoMs int64                  `protobuf:"varint,1193,opt,name=last_error_ago_ms,json=lastErrorAgoMs,proto3" json:"last_error_ago_ms,omitempty"`
 	Shutouts       []uint64               `protobuf:"fixed64,10700,rep,packed,name=shutouts,proto3" json:"shutouts,omitempty"`                           // hashes of the kinds of request that only get 401s or 429s. Their unsent effects wait
 	RefusesCommits bool                   `protobuf:"varint,10701,opt,name=refuses_commits,json=refusesCommits,proto3" json:"refuses_commits,omitempty"` // because of that
+	HoldUp         string                 `protobuf:"bytes,13600,opt,name=hold_up,json=holdUp,proto3" json:"hold_up,omitempty"`                          // of a database: a sentence on why its commits or reads wait, if they do
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ServiceStatus) Reset() {
 	*x = ServiceStatus{}
-	mi := &file_api_sluice_proto_msgTypes[70]
+	mi := &file_api_sluice_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7868,7 +7965,7 @@ func (x *ServiceStatus) String() string {
 func (*ServiceStatus) ProtoMessage() {}
 
 func (x *ServiceStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[70]
+	mi := &file_api_sluice_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7881,7 +7978,7 @@ func (x *ServiceStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceStatus.ProtoReflect.Descriptor instead.
 func (*ServiceStatus) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{70}
+	return file_api_sluice_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *ServiceStatus) GetName() string {
@@ -7961,6 +8058,13 @@ func (x *ServiceStatus) GetRefusesCommits() bool {
 	return false
 }
 
+func (x *ServiceStatus) GetHoldUp() string {
+	if x != nil {
+		return x.HoldUp
+	}
+	return ""
+}
+
 type GetActivityRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	WindowMs      uint32                 `protobuf:"varint,1,opt,name=window_ms,json=windowMs,proto3" json:"window_ms,omitempty"` // 0 means a minute
@@ -7971,7 +8075,7 @@ type GetActivityRequest struct {
 
 func (x *GetActivityRequest) Reset() {
 	*x = GetActivityRequest{}
-	mi := &file_api_sluice_proto_msgTypes[71]
+	mi := &file_api_sluice_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7983,7 +8087,7 @@ func (x *GetActivityRequest) String() string {
 func (*GetActivityRequest) ProtoMessage() {}
 
 func (x *GetActivityRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[71]
+	mi := &file_api_sluice_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7996,7 +8100,7 @@ func (x *GetActivityRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetActivityRequest.ProtoReflect.Descriptor instead.
 func (*GetActivityRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{71}
+	return file_api_sluice_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *GetActivityRequest) GetWindowMs() uint32 {
@@ -8029,7 +8133,7 @@ type Activity struct {
 
 func (x *Activity) Reset() {
 	*x = Activity{}
-	mi := &file_api_sluice_proto_msgTypes[72]
+	mi := &file_api_sluice_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8041,7 +8145,7 @@ func (x *Activity) String() string {
 func (*Activity) ProtoMessage() {}
 
 func (x *Activity) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[72]
+	mi := &file_api_sluice_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8054,7 +8158,7 @@ func (x *Activity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Activity.ProtoReflect.Descriptor instead.
 func (*Activity) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{72}
+	return file_api_sluice_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *Activity) GetWindowMs() int64 {
@@ -8112,7 +8216,7 @@ type HotResource struct {
 
 func (x *HotResource) Reset() {
 	*x = HotResource{}
-	mi := &file_api_sluice_proto_msgTypes[73]
+	mi := &file_api_sluice_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8124,7 +8228,7 @@ func (x *HotResource) String() string {
 func (*HotResource) ProtoMessage() {}
 
 func (x *HotResource) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[73]
+	mi := &file_api_sluice_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8137,7 +8241,7 @@ func (x *HotResource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HotResource.ProtoReflect.Descriptor instead.
 func (*HotResource) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{73}
+	return file_api_sluice_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *HotResource) GetResource() string {
@@ -8184,7 +8288,7 @@ type GetTimelineRequest struct {
 
 func (x *GetTimelineRequest) Reset() {
 	*x = GetTimelineRequest{}
-	mi := &file_api_sluice_proto_msgTypes[74]
+	mi := &file_api_sluice_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8196,7 +8300,7 @@ func (x *GetTimelineRequest) String() string {
 func (*GetTimelineRequest) ProtoMessage() {}
 
 func (x *GetTimelineRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[74]
+	mi := &file_api_sluice_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8209,7 +8313,7 @@ func (x *GetTimelineRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTimelineRequest.ProtoReflect.Descriptor instead.
 func (*GetTimelineRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{74}
+	return file_api_sluice_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *GetTimelineRequest) GetWorkflow() string {
@@ -8230,7 +8334,7 @@ type Timeline struct {
 
 func (x *Timeline) Reset() {
 	*x = Timeline{}
-	mi := &file_api_sluice_proto_msgTypes[75]
+	mi := &file_api_sluice_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8242,7 +8346,7 @@ func (x *Timeline) String() string {
 func (*Timeline) ProtoMessage() {}
 
 func (x *Timeline) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[75]
+	mi := &file_api_sluice_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8255,7 +8359,7 @@ func (x *Timeline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timeline.ProtoReflect.Descriptor instead.
 func (*Timeline) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{75}
+	return file_api_sluice_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *Timeline) GetEvents() []*Event {
@@ -8290,7 +8394,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_api_sluice_proto_msgTypes[76]
+	mi := &file_api_sluice_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8302,7 +8406,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[76]
+	mi := &file_api_sluice_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8315,7 +8419,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{76}
+	return file_api_sluice_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *Event) GetKind() Event_Kind {
@@ -8389,7 +8493,7 @@ type ListLeasesRequest struct {
 
 func (x *ListLeasesRequest) Reset() {
 	*x = ListLeasesRequest{}
-	mi := &file_api_sluice_proto_msgTypes[77]
+	mi := &file_api_sluice_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8401,7 +8505,7 @@ func (x *ListLeasesRequest) String() string {
 func (*ListLeasesRequest) ProtoMessage() {}
 
 func (x *ListLeasesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[77]
+	mi := &file_api_sluice_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8414,7 +8518,7 @@ func (x *ListLeasesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLeasesRequest.ProtoReflect.Descriptor instead.
 func (*ListLeasesRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{77}
+	return file_api_sluice_proto_rawDescGZIP(), []int{78}
 }
 
 type ListLeasesResponse struct {
@@ -8426,7 +8530,7 @@ type ListLeasesResponse struct {
 
 func (x *ListLeasesResponse) Reset() {
 	*x = ListLeasesResponse{}
-	mi := &file_api_sluice_proto_msgTypes[78]
+	mi := &file_api_sluice_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8438,7 +8542,7 @@ func (x *ListLeasesResponse) String() string {
 func (*ListLeasesResponse) ProtoMessage() {}
 
 func (x *ListLeasesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[78]
+	mi := &file_api_sluice_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8451,7 +8555,7 @@ func (x *ListLeasesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLeasesResponse.ProtoReflect.Descriptor instead.
 func (*ListLeasesResponse) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{78}
+	return file_api_sluice_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *ListLeasesResponse) GetLeases() []*Lease {
@@ -8472,7 +8576,7 @@ type ListWorkflowsRequest struct {
 
 func (x *ListWorkflowsRequest) Reset() {
 	*x = ListWorkflowsRequest{}
-	mi := &file_api_sluice_proto_msgTypes[79]
+	mi := &file_api_sluice_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8484,7 +8588,7 @@ func (x *ListWorkflowsRequest) String() string {
 func (*ListWorkflowsRequest) ProtoMessage() {}
 
 func (x *ListWorkflowsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[79]
+	mi := &file_api_sluice_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8497,7 +8601,7 @@ func (x *ListWorkflowsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListWorkflowsRequest.ProtoReflect.Descriptor instead.
 func (*ListWorkflowsRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{79}
+	return file_api_sluice_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *ListWorkflowsRequest) GetWorkflow() string {
@@ -8530,7 +8634,7 @@ type ListWorkflowsResponse struct {
 
 func (x *ListWorkflowsResponse) Reset() {
 	*x = ListWorkflowsResponse{}
-	mi := &file_api_sluice_proto_msgTypes[80]
+	mi := &file_api_sluice_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8542,7 +8646,7 @@ func (x *ListWorkflowsResponse) String() string {
 func (*ListWorkflowsResponse) ProtoMessage() {}
 
 func (x *ListWorkflowsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[80]
+	mi := &file_api_sluice_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8555,7 +8659,7 @@ func (x *ListWorkflowsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListWorkflowsResponse.ProtoReflect.Descriptor instead.
 func (*ListWorkflowsResponse) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{80}
+	return file_api_sluice_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *ListWorkflowsResponse) GetWorkflows() []*Workflow {
@@ -8585,7 +8689,7 @@ type Workflow struct {
 
 func (x *Workflow) Reset() {
 	*x = Workflow{}
-	mi := &file_api_sluice_proto_msgTypes[81]
+	mi := &file_api_sluice_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8597,7 +8701,7 @@ func (x *Workflow) String() string {
 func (*Workflow) ProtoMessage() {}
 
 func (x *Workflow) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[81]
+	mi := &file_api_sluice_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8610,7 +8714,7 @@ func (x *Workflow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Workflow.ProtoReflect.Descriptor instead.
 func (*Workflow) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{81}
+	return file_api_sluice_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *Workflow) GetWorkflow() string {
@@ -8705,7 +8809,7 @@ type Wait struct {
 
 func (x *Wait) Reset() {
 	*x = Wait{}
-	mi := &file_api_sluice_proto_msgTypes[82]
+	mi := &file_api_sluice_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8717,7 +8821,7 @@ func (x *Wait) String() string {
 func (*Wait) ProtoMessage() {}
 
 func (x *Wait) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[82]
+	mi := &file_api_sluice_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8730,7 +8834,7 @@ func (x *Wait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wait.ProtoReflect.Descriptor instead.
 func (*Wait) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{82}
+	return file_api_sluice_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *Wait) GetResource() string {
@@ -8784,7 +8888,7 @@ type ListOwedRequest struct {
 
 func (x *ListOwedRequest) Reset() {
 	*x = ListOwedRequest{}
-	mi := &file_api_sluice_proto_msgTypes[83]
+	mi := &file_api_sluice_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8796,7 +8900,7 @@ func (x *ListOwedRequest) String() string {
 func (*ListOwedRequest) ProtoMessage() {}
 
 func (x *ListOwedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[83]
+	mi := &file_api_sluice_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8809,7 +8913,7 @@ func (x *ListOwedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOwedRequest.ProtoReflect.Descriptor instead.
 func (*ListOwedRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{83}
+	return file_api_sluice_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *ListOwedRequest) GetWorkflow() string {
@@ -8832,7 +8936,7 @@ type ListOwedResponse struct {
 
 func (x *ListOwedResponse) Reset() {
 	*x = ListOwedResponse{}
-	mi := &file_api_sluice_proto_msgTypes[84]
+	mi := &file_api_sluice_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8844,7 +8948,7 @@ func (x *ListOwedResponse) String() string {
 func (*ListOwedResponse) ProtoMessage() {}
 
 func (x *ListOwedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[84]
+	mi := &file_api_sluice_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8857,7 +8961,7 @@ func (x *ListOwedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOwedResponse.ProtoReflect.Descriptor instead.
 func (*ListOwedResponse) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{84}
+	return file_api_sluice_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *ListOwedResponse) GetOwed() []*Owed {
@@ -8897,7 +9001,7 @@ type Owed struct {
 
 func (x *Owed) Reset() {
 	*x = Owed{}
-	mi := &file_api_sluice_proto_msgTypes[85]
+	mi := &file_api_sluice_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8909,7 +9013,7 @@ func (x *Owed) String() string {
 func (*Owed) ProtoMessage() {}
 
 func (x *Owed) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[85]
+	mi := &file_api_sluice_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8922,7 +9026,7 @@ func (x *Owed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Owed.ProtoReflect.Descriptor instead.
 func (*Owed) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{85}
+	return file_api_sluice_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *Owed) GetEffect() uint64 {
@@ -8995,7 +9099,7 @@ type ListParkedRequest struct {
 
 func (x *ListParkedRequest) Reset() {
 	*x = ListParkedRequest{}
-	mi := &file_api_sluice_proto_msgTypes[86]
+	mi := &file_api_sluice_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9007,7 +9111,7 @@ func (x *ListParkedRequest) String() string {
 func (*ListParkedRequest) ProtoMessage() {}
 
 func (x *ListParkedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[86]
+	mi := &file_api_sluice_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9020,7 +9124,7 @@ func (x *ListParkedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListParkedRequest.ProtoReflect.Descriptor instead.
 func (*ListParkedRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{86}
+	return file_api_sluice_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *ListParkedRequest) GetAfter() uint64 {
@@ -9060,7 +9164,7 @@ type ListParkedResponse struct {
 
 func (x *ListParkedResponse) Reset() {
 	*x = ListParkedResponse{}
-	mi := &file_api_sluice_proto_msgTypes[87]
+	mi := &file_api_sluice_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9072,7 +9176,7 @@ func (x *ListParkedResponse) String() string {
 func (*ListParkedResponse) ProtoMessage() {}
 
 func (x *ListParkedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[87]
+	mi := &file_api_sluice_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9085,7 +9189,7 @@ func (x *ListParkedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListParkedResponse.ProtoReflect.Descriptor instead.
 func (*ListParkedResponse) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{87}
+	return file_api_sluice_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *ListParkedResponse) GetParked() []*Parked {
@@ -9117,7 +9221,7 @@ type Parked struct {
 
 func (x *Parked) Reset() {
 	*x = Parked{}
-	mi := &file_api_sluice_proto_msgTypes[88]
+	mi := &file_api_sluice_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9129,7 +9233,7 @@ func (x *Parked) String() string {
 func (*Parked) ProtoMessage() {}
 
 func (x *Parked) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[88]
+	mi := &file_api_sluice_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9142,7 +9246,7 @@ func (x *Parked) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Parked.ProtoReflect.Descriptor instead.
 func (*Parked) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{88}
+	return file_api_sluice_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *Parked) GetEffect() uint64 {
@@ -9265,7 +9369,7 @@ type ResolveRequest struct {
 
 func (x *ResolveRequest) Reset() {
 	*x = ResolveRequest{}
-	mi := &file_api_sluice_proto_msgTypes[89]
+	mi := &file_api_sluice_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9277,7 +9381,7 @@ func (x *ResolveRequest) String() string {
 func (*ResolveRequest) ProtoMessage() {}
 
 func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[89]
+	mi := &file_api_sluice_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9290,7 +9394,7 @@ func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveRequest.ProtoReflect.Descriptor instead.
 func (*ResolveRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{89}
+	return file_api_sluice_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *ResolveRequest) GetService() string {
@@ -9370,7 +9474,7 @@ type ResolveResponse struct {
 
 func (x *ResolveResponse) Reset() {
 	*x = ResolveResponse{}
-	mi := &file_api_sluice_proto_msgTypes[90]
+	mi := &file_api_sluice_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9382,7 +9486,7 @@ func (x *ResolveResponse) String() string {
 func (*ResolveResponse) ProtoMessage() {}
 
 func (x *ResolveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[90]
+	mi := &file_api_sluice_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9395,7 +9499,7 @@ func (x *ResolveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveResponse.ProtoReflect.Descriptor instead.
 func (*ResolveResponse) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{90}
+	return file_api_sluice_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *ResolveResponse) GetReplayed() uint32 {
@@ -9441,7 +9545,7 @@ type GetConfigurationRequest struct {
 
 func (x *GetConfigurationRequest) Reset() {
 	*x = GetConfigurationRequest{}
-	mi := &file_api_sluice_proto_msgTypes[91]
+	mi := &file_api_sluice_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9453,7 +9557,7 @@ func (x *GetConfigurationRequest) String() string {
 func (*GetConfigurationRequest) ProtoMessage() {}
 
 func (x *GetConfigurationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[91]
+	mi := &file_api_sluice_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9466,7 +9570,7 @@ func (x *GetConfigurationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetConfigurationRequest.ProtoReflect.Descriptor instead.
 func (*GetConfigurationRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{91}
+	return file_api_sluice_proto_rawDescGZIP(), []int{92}
 }
 
 // Configuration is the sluice.toml that every gateway of the cluster uses.
@@ -9482,7 +9586,7 @@ type Configuration struct {
 
 func (x *Configuration) Reset() {
 	*x = Configuration{}
-	mi := &file_api_sluice_proto_msgTypes[92]
+	mi := &file_api_sluice_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9494,7 +9598,7 @@ func (x *Configuration) String() string {
 func (*Configuration) ProtoMessage() {}
 
 func (x *Configuration) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[92]
+	mi := &file_api_sluice_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9507,7 +9611,7 @@ func (x *Configuration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configuration.ProtoReflect.Descriptor instead.
 func (*Configuration) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{92}
+	return file_api_sluice_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *Configuration) GetVersion() uint64 {
@@ -9548,7 +9652,7 @@ type ForgetRequest struct {
 
 func (x *ForgetRequest) Reset() {
 	*x = ForgetRequest{}
-	mi := &file_api_sluice_proto_msgTypes[93]
+	mi := &file_api_sluice_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9560,7 +9664,7 @@ func (x *ForgetRequest) String() string {
 func (*ForgetRequest) ProtoMessage() {}
 
 func (x *ForgetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[93]
+	mi := &file_api_sluice_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9573,7 +9677,7 @@ func (x *ForgetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForgetRequest.ProtoReflect.Descriptor instead.
 func (*ForgetRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{93}
+	return file_api_sluice_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *ForgetRequest) GetTool() string {
@@ -9602,7 +9706,7 @@ type Revision struct {
 
 func (x *Revision) Reset() {
 	*x = Revision{}
-	mi := &file_api_sluice_proto_msgTypes[94]
+	mi := &file_api_sluice_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9614,7 +9718,7 @@ func (x *Revision) String() string {
 func (*Revision) ProtoMessage() {}
 
 func (x *Revision) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[94]
+	mi := &file_api_sluice_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9627,7 +9731,7 @@ func (x *Revision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revision.ProtoReflect.Descriptor instead.
 func (*Revision) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{94}
+	return file_api_sluice_proto_rawDescGZIP(), []int{95}
 }
 
 func (x *Revision) GetVersion() uint64 {
@@ -9673,7 +9777,7 @@ type ConfigureRequest struct {
 
 func (x *ConfigureRequest) Reset() {
 	*x = ConfigureRequest{}
-	mi := &file_api_sluice_proto_msgTypes[95]
+	mi := &file_api_sluice_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9685,7 +9789,7 @@ func (x *ConfigureRequest) String() string {
 func (*ConfigureRequest) ProtoMessage() {}
 
 func (x *ConfigureRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[95]
+	mi := &file_api_sluice_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9698,7 +9802,7 @@ func (x *ConfigureRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigureRequest.ProtoReflect.Descriptor instead.
 func (*ConfigureRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{95}
+	return file_api_sluice_proto_rawDescGZIP(), []int{96}
 }
 
 func (x *ConfigureRequest) GetText() string {
@@ -9745,7 +9849,7 @@ type ListResolutionsRequest struct {
 
 func (x *ListResolutionsRequest) Reset() {
 	*x = ListResolutionsRequest{}
-	mi := &file_api_sluice_proto_msgTypes[96]
+	mi := &file_api_sluice_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9757,7 +9861,7 @@ func (x *ListResolutionsRequest) String() string {
 func (*ListResolutionsRequest) ProtoMessage() {}
 
 func (x *ListResolutionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[96]
+	mi := &file_api_sluice_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9770,7 +9874,7 @@ func (x *ListResolutionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResolutionsRequest.ProtoReflect.Descriptor instead.
 func (*ListResolutionsRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{96}
+	return file_api_sluice_proto_rawDescGZIP(), []int{97}
 }
 
 func (x *ListResolutionsRequest) GetLimit() uint32 {
@@ -9789,7 +9893,7 @@ type ListResolutionsResponse struct {
 
 func (x *ListResolutionsResponse) Reset() {
 	*x = ListResolutionsResponse{}
-	mi := &file_api_sluice_proto_msgTypes[97]
+	mi := &file_api_sluice_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9801,7 +9905,7 @@ func (x *ListResolutionsResponse) String() string {
 func (*ListResolutionsResponse) ProtoMessage() {}
 
 func (x *ListResolutionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[97]
+	mi := &file_api_sluice_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9814,7 +9918,7 @@ func (x *ListResolutionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResolutionsResponse.ProtoReflect.Descriptor instead.
 func (*ListResolutionsResponse) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{97}
+	return file_api_sluice_proto_rawDescGZIP(), []int{98}
 }
 
 func (x *ListResolutionsResponse) GetResolutions() []*Resolution {
@@ -9839,7 +9943,7 @@ type Resolution struct {
 
 func (x *Resolution) Reset() {
 	*x = Resolution{}
-	mi := &file_api_sluice_proto_msgTypes[98]
+	mi := &file_api_sluice_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9851,7 +9955,7 @@ func (x *Resolution) String() string {
 func (*Resolution) ProtoMessage() {}
 
 func (x *Resolution) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[98]
+	mi := &file_api_sluice_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9864,7 +9968,7 @@ func (x *Resolution) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolution.ProtoReflect.Descriptor instead.
 func (*Resolution) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{98}
+	return file_api_sluice_proto_rawDescGZIP(), []int{99}
 }
 
 func (x *Resolution) GetEffect() uint64 {
@@ -9919,7 +10023,7 @@ type ListApprovalsRequest struct {
 
 func (x *ListApprovalsRequest) Reset() {
 	*x = ListApprovalsRequest{}
-	mi := &file_api_sluice_proto_msgTypes[99]
+	mi := &file_api_sluice_proto_msgTypes[100]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9931,7 +10035,7 @@ func (x *ListApprovalsRequest) String() string {
 func (*ListApprovalsRequest) ProtoMessage() {}
 
 func (x *ListApprovalsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[99]
+	mi := &file_api_sluice_proto_msgTypes[100]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9944,7 +10048,7 @@ func (x *ListApprovalsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListApprovalsRequest.ProtoReflect.Descriptor instead.
 func (*ListApprovalsRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{99}
+	return file_api_sluice_proto_rawDescGZIP(), []int{100}
 }
 
 func (x *ListApprovalsRequest) GetAfter() uint64 {
@@ -9971,7 +10075,7 @@ type ListApprovalsResponse struct {
 
 func (x *ListApprovalsResponse) Reset() {
 	*x = ListApprovalsResponse{}
-	mi := &file_api_sluice_proto_msgTypes[100]
+	mi := &file_api_sluice_proto_msgTypes[101]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9983,7 +10087,7 @@ func (x *ListApprovalsResponse) String() string {
 func (*ListApprovalsResponse) ProtoMessage() {}
 
 func (x *ListApprovalsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[100]
+	mi := &file_api_sluice_proto_msgTypes[101]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9996,7 +10100,7 @@ func (x *ListApprovalsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListApprovalsResponse.ProtoReflect.Descriptor instead.
 func (*ListApprovalsResponse) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{100}
+	return file_api_sluice_proto_rawDescGZIP(), []int{101}
 }
 
 func (x *ListApprovalsResponse) GetPending() []*Approval {
@@ -10029,7 +10133,7 @@ type Approval struct {
 
 func (x *Approval) Reset() {
 	*x = Approval{}
-	mi := &file_api_sluice_proto_msgTypes[101]
+	mi := &file_api_sluice_proto_msgTypes[102]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10041,7 +10145,7 @@ func (x *Approval) String() string {
 func (*Approval) ProtoMessage() {}
 
 func (x *Approval) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[101]
+	mi := &file_api_sluice_proto_msgTypes[102]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10054,7 +10158,7 @@ func (x *Approval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Approval.ProtoReflect.Descriptor instead.
 func (*Approval) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{101}
+	return file_api_sluice_proto_rawDescGZIP(), []int{102}
 }
 
 func (x *Approval) GetWorkflow() string {
@@ -10116,7 +10220,7 @@ type Preview struct {
 
 func (x *Preview) Reset() {
 	*x = Preview{}
-	mi := &file_api_sluice_proto_msgTypes[102]
+	mi := &file_api_sluice_proto_msgTypes[103]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10128,7 +10232,7 @@ func (x *Preview) String() string {
 func (*Preview) ProtoMessage() {}
 
 func (x *Preview) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[102]
+	mi := &file_api_sluice_proto_msgTypes[103]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10141,7 +10245,7 @@ func (x *Preview) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Preview.ProtoReflect.Descriptor instead.
 func (*Preview) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{102}
+	return file_api_sluice_proto_rawDescGZIP(), []int{103}
 }
 
 func (x *Preview) GetEffects() []*Effect {
@@ -10165,7 +10269,7 @@ type Effect struct {
 
 func (x *Effect) Reset() {
 	*x = Effect{}
-	mi := &file_api_sluice_proto_msgTypes[103]
+	mi := &file_api_sluice_proto_msgTypes[104]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10177,7 +10281,7 @@ func (x *Effect) String() string {
 func (*Effect) ProtoMessage() {}
 
 func (x *Effect) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[103]
+	mi := &file_api_sluice_proto_msgTypes[104]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10190,7 +10294,7 @@ func (x *Effect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Effect.ProtoReflect.Descriptor instead.
 func (*Effect) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{103}
+	return file_api_sluice_proto_rawDescGZIP(), []int{104}
 }
 
 func (x *Effect) GetTool() string {
@@ -10251,7 +10355,7 @@ type ApprovalDecision struct {
 
 func (x *ApprovalDecision) Reset() {
 	*x = ApprovalDecision{}
-	mi := &file_api_sluice_proto_msgTypes[104]
+	mi := &file_api_sluice_proto_msgTypes[105]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10263,7 +10367,7 @@ func (x *ApprovalDecision) String() string {
 func (*ApprovalDecision) ProtoMessage() {}
 
 func (x *ApprovalDecision) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[104]
+	mi := &file_api_sluice_proto_msgTypes[105]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10276,7 +10380,7 @@ func (x *ApprovalDecision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApprovalDecision.ProtoReflect.Descriptor instead.
 func (*ApprovalDecision) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{104}
+	return file_api_sluice_proto_rawDescGZIP(), []int{105}
 }
 
 func (x *ApprovalDecision) GetWorkflow() string {
@@ -10330,7 +10434,7 @@ type JudgeResponse struct {
 
 func (x *JudgeResponse) Reset() {
 	*x = JudgeResponse{}
-	mi := &file_api_sluice_proto_msgTypes[105]
+	mi := &file_api_sluice_proto_msgTypes[106]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10342,7 +10446,7 @@ func (x *JudgeResponse) String() string {
 func (*JudgeResponse) ProtoMessage() {}
 
 func (x *JudgeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[105]
+	mi := &file_api_sluice_proto_msgTypes[106]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10355,7 +10459,7 @@ func (x *JudgeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JudgeResponse.ProtoReflect.Descriptor instead.
 func (*JudgeResponse) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{105}
+	return file_api_sluice_proto_rawDescGZIP(), []int{106}
 }
 
 func (x *JudgeResponse) GetLate() bool {
@@ -10383,7 +10487,7 @@ type ListHistoryRequest struct {
 
 func (x *ListHistoryRequest) Reset() {
 	*x = ListHistoryRequest{}
-	mi := &file_api_sluice_proto_msgTypes[106]
+	mi := &file_api_sluice_proto_msgTypes[107]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10395,7 +10499,7 @@ func (x *ListHistoryRequest) String() string {
 func (*ListHistoryRequest) ProtoMessage() {}
 
 func (x *ListHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[106]
+	mi := &file_api_sluice_proto_msgTypes[107]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10408,7 +10512,7 @@ func (x *ListHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHistoryRequest.ProtoReflect.Descriptor instead.
 func (*ListHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{106}
+	return file_api_sluice_proto_rawDescGZIP(), []int{107}
 }
 
 func (x *ListHistoryRequest) GetPrefix() string {
@@ -10480,7 +10584,7 @@ type ListHistoryResponse struct {
 
 func (x *ListHistoryResponse) Reset() {
 	*x = ListHistoryResponse{}
-	mi := &file_api_sluice_proto_msgTypes[107]
+	mi := &file_api_sluice_proto_msgTypes[108]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10492,7 +10596,7 @@ func (x *ListHistoryResponse) String() string {
 func (*ListHistoryResponse) ProtoMessage() {}
 
 func (x *ListHistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[107]
+	mi := &file_api_sluice_proto_msgTypes[108]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10505,7 +10609,7 @@ func (x *ListHistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHistoryResponse.ProtoReflect.Descriptor instead.
 func (*ListHistoryResponse) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{107}
+	return file_api_sluice_proto_rawDescGZIP(), []int{108}
 }
 
 func (x *ListHistoryResponse) GetFinished() []*Finished {
@@ -10553,7 +10657,7 @@ type Finished struct {
 
 func (x *Finished) Reset() {
 	*x = Finished{}
-	mi := &file_api_sluice_proto_msgTypes[108]
+	mi := &file_api_sluice_proto_msgTypes[109]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10565,7 +10669,7 @@ func (x *Finished) String() string {
 func (*Finished) ProtoMessage() {}
 
 func (x *Finished) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[108]
+	mi := &file_api_sluice_proto_msgTypes[109]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10578,7 +10682,7 @@ func (x *Finished) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finished.ProtoReflect.Descriptor instead.
 func (*Finished) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{108}
+	return file_api_sluice_proto_rawDescGZIP(), []int{109}
 }
 
 func (x *Finished) GetWorkflow() string {
@@ -10632,7 +10736,7 @@ type GetHistoryRequest struct {
 
 func (x *GetHistoryRequest) Reset() {
 	*x = GetHistoryRequest{}
-	mi := &file_api_sluice_proto_msgTypes[109]
+	mi := &file_api_sluice_proto_msgTypes[110]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10644,7 +10748,7 @@ func (x *GetHistoryRequest) String() string {
 func (*GetHistoryRequest) ProtoMessage() {}
 
 func (x *GetHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[109]
+	mi := &file_api_sluice_proto_msgTypes[110]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10657,7 +10761,7 @@ func (x *GetHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHistoryRequest.ProtoReflect.Descriptor instead.
 func (*GetHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{109}
+	return file_api_sluice_proto_rawDescGZIP(), []int{110}
 }
 
 func (x *GetHistoryRequest) GetWorkflow() string {
@@ -10685,7 +10789,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_api_sluice_proto_msgTypes[110]
+	mi := &file_api_sluice_proto_msgTypes[111]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10697,7 +10801,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[110]
+	mi := &file_api_sluice_proto_msgTypes[111]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10710,7 +10814,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{110}
+	return file_api_sluice_proto_rawDescGZIP(), []int{111}
 }
 
 func (x *History) GetOutcome() *Outcome {
@@ -10781,7 +10885,7 @@ type HistoryRun struct {
 
 func (x *HistoryRun) Reset() {
 	*x = HistoryRun{}
-	mi := &file_api_sluice_proto_msgTypes[111]
+	mi := &file_api_sluice_proto_msgTypes[112]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10793,7 +10897,7 @@ func (x *HistoryRun) String() string {
 func (*HistoryRun) ProtoMessage() {}
 
 func (x *HistoryRun) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[111]
+	mi := &file_api_sluice_proto_msgTypes[112]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10806,7 +10910,7 @@ func (x *HistoryRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRun.ProtoReflect.Descriptor instead.
 func (*HistoryRun) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{111}
+	return file_api_sluice_proto_rawDescGZIP(), []int{112}
 }
 
 func (x *HistoryRun) GetAttempt() uint32 {
@@ -10888,13 +10992,15 @@ type HistoryCall struct {
 	Kind          Answer_Kind            `protobuf:"varint,5,opt,name=kind,proto3,enum=sluice.v1.Answer_Kind" json:"kind,omitempty"` // not set if the call had no answer, or the worker gave that itself and it was never checked
 	ValueJson     string                 `protobuf:"bytes,6,opt,name=value_json,json=valueJson,proto3" json:"value_json,omitempty"`
 	Error         *Error                 `protobuf:"bytes,7,opt,name=error,proto3" json:"error,omitempty"`
+	BeganMs       int64                  `protobuf:"varint,8,opt,name=began_ms,json=beganMs,proto3" json:"began_ms,omitempty"` // when it reached the gateway, as in HistoryRun. Not set if the worker gave the answer itself
+	TookMs        uint32                 `protobuf:"varint,9,opt,name=took_ms,json=tookMs,proto3" json:"took_ms,omitempty"`    // from then until its answer, or the end of its run
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HistoryCall) Reset() {
 	*x = HistoryCall{}
-	mi := &file_api_sluice_proto_msgTypes[112]
+	mi := &file_api_sluice_proto_msgTypes[113]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10906,7 +11012,7 @@ func (x *HistoryCall) String() string {
 func (*HistoryCall) ProtoMessage() {}
 
 func (x *HistoryCall) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[112]
+	mi := &file_api_sluice_proto_msgTypes[113]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10919,7 +11025,7 @@ func (x *HistoryCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryCall.ProtoReflect.Descriptor instead.
 func (*HistoryCall) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{112}
+	return file_api_sluice_proto_rawDescGZIP(), []int{113}
 }
 
 func (x *HistoryCall) GetIndex() uint32 {
@@ -10971,6 +11077,20 @@ func (x *HistoryCall) GetError() *Error {
 	return nil
 }
 
+func (x *HistoryCall) GetBeganMs() int64 {
+	if x != nil {
+		return x.BeganMs
+	}
+	return 0
+}
+
+func (x *HistoryCall) GetTookMs() uint32 {
+	if x != nil {
+		return x.TookMs
+	}
+	return 0
+}
+
 type HistoryStep struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -10985,7 +11105,7 @@ type HistoryStep struct {
 
 func (x *HistoryStep) Reset() {
 	*x = HistoryStep{}
-	mi := &file_api_sluice_proto_msgTypes[113]
+	mi := &file_api_sluice_proto_msgTypes[114]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10997,7 +11117,7 @@ func (x *HistoryStep) String() string {
 func (*HistoryStep) ProtoMessage() {}
 
 func (x *HistoryStep) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[113]
+	mi := &file_api_sluice_proto_msgTypes[114]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11010,7 +11130,7 @@ func (x *HistoryStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryStep.ProtoReflect.Descriptor instead.
 func (*HistoryStep) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{113}
+	return file_api_sluice_proto_rawDescGZIP(), []int{114}
 }
 
 func (x *HistoryStep) GetName() string {
@@ -11077,7 +11197,7 @@ type HistoryDelivery struct {
 
 func (x *HistoryDelivery) Reset() {
 	*x = HistoryDelivery{}
-	mi := &file_api_sluice_proto_msgTypes[114]
+	mi := &file_api_sluice_proto_msgTypes[115]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11089,7 +11209,7 @@ func (x *HistoryDelivery) String() string {
 func (*HistoryDelivery) ProtoMessage() {}
 
 func (x *HistoryDelivery) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[114]
+	mi := &file_api_sluice_proto_msgTypes[115]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11102,7 +11222,7 @@ func (x *HistoryDelivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryDelivery.ProtoReflect.Descriptor instead.
 func (*HistoryDelivery) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{114}
+	return file_api_sluice_proto_rawDescGZIP(), []int{115}
 }
 
 func (x *HistoryDelivery) GetEffect() uint64 {
@@ -11207,7 +11327,7 @@ type ToolDeclaration_Threshold struct {
 
 func (x *ToolDeclaration_Threshold) Reset() {
 	*x = ToolDeclaration_Threshold{}
-	mi := &file_api_sluice_proto_msgTypes[116]
+	mi := &file_api_sluice_proto_msgTypes[117]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11219,7 +11339,7 @@ func (x *ToolDeclaration_Threshold) String() string {
 func (*ToolDeclaration_Threshold) ProtoMessage() {}
 
 func (x *ToolDeclaration_Threshold) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[116]
+	mi := &file_api_sluice_proto_msgTypes[117]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11260,7 +11380,7 @@ type Invocation_Table struct {
 
 func (x *Invocation_Table) Reset() {
 	*x = Invocation_Table{}
-	mi := &file_api_sluice_proto_msgTypes[117]
+	mi := &file_api_sluice_proto_msgTypes[118]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11272,7 +11392,7 @@ func (x *Invocation_Table) String() string {
 func (*Invocation_Table) ProtoMessage() {}
 
 func (x *Invocation_Table) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[117]
+	mi := &file_api_sluice_proto_msgTypes[118]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11429,7 +11549,7 @@ const file_api_sluice_proto_rawDesc = "" +
 	"approvalMs\x12$\n" +
 	"\vqueue_reads\x18\x04 \x01(\bH\x00R\n" +
 	"queueReads\x88\x01\x01B\x0e\n" +
-	"\f_queue_reads\"\xa0\x06\n" +
+	"\f_queue_reads\"\xca\x06\n" +
 	"\x0fToolDeclaration\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\x12 \n" +
@@ -11456,7 +11576,8 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\tisolation\x18\x94\n" +
 	" \x01(\tR\tisolation\x12-\n" +
 	"\x12result_schema_json\x18\xf4N \x01(\tR\x10resultSchemaJson\x12L\n" +
-	"\x0eapproval_above\x18\x81d \x03(\v2$.sluice.v1.ToolDeclaration.ThresholdR\rapprovalAbove\x1a?\n" +
+	"\x0eapproval_above\x18\x81d \x03(\v2$.sluice.v1.ToolDeclaration.ThresholdR\rapprovalAbove\x12(\n" +
+	"\x0fadded_arguments\x18\xbci \x03(\tR\x0eaddedArguments\x1a?\n" +
 	"\tThreshold\x12\x1a\n" +
 	"\bargument\x18\x01 \x01(\tR\bargument\x12\x16\n" +
 	"\x06amount\x18\x02 \x01(\tR\x06amountB\x14\n" +
@@ -11498,7 +11619,7 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\aREFUSED\x10\x02\x12\t\n" +
 	"\x05RETRY\x10\x03\"\n" +
 	"\n" +
-	"\bReturned\"\xf4\x03\n" +
+	"\bReturned\"\x87\x04\n" +
 	"\fBeginRequest\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x1d\n" +
@@ -11509,7 +11630,8 @@ const file_api_sluice_proto_rawDesc = "" +
 	"timeout_ms\x18\x05 \x01(\rR\ttimeoutMs\x12\x14\n" +
 	"\x05lease\x18\x06 \x01(\x04R\x05lease\x12 \n" +
 	"\vincarnation\x18\a \x01(\rR\vincarnation\x12\x1a\n" +
-	"\breceipts\x18\b \x03(\fR\breceipts\x12 \n" +
+	"\breceipts\x18\b \x03(\fR\breceipts\x12\x11\n" +
+	"\x03run\x18\xf4g \x01(\rR\x03run\x12 \n" +
 	"\vtraceparent\x18\t \x01(\tR\vtraceparent\x12\x18\n" +
 	"\apatient\x18\n" +
 	" \x01(\bR\apatient\x12'\n" +
@@ -11938,7 +12060,7 @@ const file_api_sluice_proto_rawDesc = "" +
 	" \x01(\bR\bsnapshot\"M\n" +
 	"\x10GetStatusRequest\x12\x18\n" +
 	"\amembers\x18\x01 \x01(\bR\amembers\x12\x1f\n" +
-	"\vmay_be_owed\x18\x8e\a \x01(\bR\tmayBeOwed\"\xe1\v\n" +
+	"\vmay_be_owed\x18\x8e\a \x01(\bR\tmayBeOwed\"\x8f\f\n" +
 	"\x06Status\x12\x1e\n" +
 	"\n" +
 	"has_tokens\x18\xdc= \x01(\bR\thasTokens\x12\x16\n" +
@@ -11964,7 +12086,8 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\x12parked_submissions\x18\x91\x03 \x01(\x04R\x11parkedSubmissions\x12,\n" +
 	"\x11unfit_submissions\x18\x90\b \x01(\x04R\x10unfitSubmissions\x120\n" +
 	"\x13running_submissions\x18\xa8_ \x01(\x04R\x12runningSubmissions\x121\n" +
-	"\x14submissions_wait_for\x18\xa9_ \x03(\tR\x12submissionsWaitFor\x12.\n" +
+	"\x14submissions_wait_for\x18\xa9_ \x03(\tR\x12submissionsWaitFor\x12,\n" +
+	"\x05names\x18\xa2j \x03(\v2\x15.sluice.v1.NameStatusR\x05names\x12.\n" +
 	"\x12asleep_submissions\x18\xc6\n" +
 	" \x01(\x04R\x11asleepSubmissions\x12 \n" +
 	"\vshelf_bytes\x18\xc7\n" +
@@ -11986,7 +12109,15 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\x11oldest_promise_ms\x18\xb9b \x01(\x03R\x0foldestPromiseMs\x12&\n" +
 	"\x0eoldest_promise\x18\xbab \x01(\tR\roldestPromise\x12;\n" +
 	"\bprepared\x18\xcc\b \x03(\v2\x1e.sluice.v1.PreparedTransactionR\bprepared\x12,\n" +
-	"\x12has_been_at_level3\x18\x849 \x01(\bR\x0fhasBeenAtLevel3J\x06\b\xfc\a\x10\xfd\aJ\x06\b\x91\b\x10\x92\b\"\x96\x01\n" +
+	"\x12has_been_at_level3\x18\x849 \x01(\bR\x0fhasBeenAtLevel3J\x06\b\xfc\a\x10\xfd\aJ\x06\b\x91\b\x10\x92\b\"\x94\x01\n" +
+	"\n" +
+	"NameStatus\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
+	"\aworkers\x18\x02 \x01(\rR\aworkers\x12\x1d\n" +
+	"\n" +
+	"free_slots\x18\x03 \x01(\x04R\tfreeSlots\x12'\n" +
+	"\roldest_due_ms\x18\x04 \x01(\x03H\x00R\voldestDueMs\x88\x01\x01B\x10\n" +
+	"\x0e_oldest_due_ms\"\x96\x01\n" +
 	"\x13PreparedTransaction\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12 \n" +
@@ -12041,7 +12172,7 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\fconnected_ms\x18\x02 \x01(\x03R\vconnectedMs\x12\x15\n" +
 	"\x05level\x18\xbc\x05 \x01(\rR\x05level\x12\x18\n" +
 	"\aping_us\x18\xfe\b \x01(\x03R\x06pingUs\x12\x13\n" +
-	"\x04sick\x18\xff\b \x01(\bR\x04sick\"\xdd\x02\n" +
+	"\x04sick\x18\xff\b \x01(\bR\x04sick\"\xf7\x02\n" +
 	"\rServiceStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04owed\x18\x02 \x01(\x04R\x04owed\x12\x1b\n" +
@@ -12054,7 +12185,8 @@ const file_api_sluice_proto_rawDesc = "" +
 	"last_error\x18\xa8\t \x01(\tR\tlastError\x12*\n" +
 	"\x11last_error_ago_ms\x18\xa9\t \x01(\x03R\x0elastErrorAgoMs\x12\x1b\n" +
 	"\bshutouts\x18\xccS \x03(\x06R\bshutouts\x12(\n" +
-	"\x0frefuses_commits\x18\xcdS \x01(\bR\x0erefusesCommits\"G\n" +
+	"\x0frefuses_commits\x18\xcdS \x01(\bR\x0erefusesCommits\x12\x18\n" +
+	"\ahold_up\x18\xa0j \x01(\tR\x06holdUp\"G\n" +
 	"\x12GetActivityRequest\x12\x1b\n" +
 	"\twindow_ms\x18\x01 \x01(\rR\bwindowMs\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\"\xd7\x01\n" +
@@ -12328,7 +12460,7 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\x05steps\x18\b \x03(\v2\x16.sluice.v1.HistoryStepR\x05steps\x120\n" +
 	"\achanges\x18\t \x03(\v2\x16.sluice.v1.HistoryCallR\achanges\x12,\n" +
 	"\aoutcome\x18\n" +
-	" \x01(\v2\x12.sluice.v1.OutcomeR\aoutcome\"\xe5\x01\n" +
+	" \x01(\v2\x12.sluice.v1.OutcomeR\aoutcome\"\x99\x02\n" +
 	"\vHistoryCall\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x12\n" +
 	"\x04tool\x18\x02 \x01(\tR\x04tool\x12\x12\n" +
@@ -12337,7 +12469,9 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\x04kind\x18\x05 \x01(\x0e2\x16.sluice.v1.Answer.KindR\x04kind\x12\x1d\n" +
 	"\n" +
 	"value_json\x18\x06 \x01(\tR\tvalueJson\x12&\n" +
-	"\x05error\x18\a \x01(\v2\x10.sluice.v1.ErrorR\x05error\"\xb3\x01\n" +
+	"\x05error\x18\a \x01(\v2\x10.sluice.v1.ErrorR\x05error\x12\x19\n" +
+	"\bbegan_ms\x18\b \x01(\x03R\abeganMs\x12\x17\n" +
+	"\atook_ms\x18\t \x01(\rR\x06tookMs\"\xb3\x01\n" +
 	"\vHistoryStep\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -12441,7 +12575,7 @@ func file_api_sluice_proto_rawDescGZIP() []byte {
 }
 
 var file_api_sluice_proto_enumTypes = make([]protoimpl.EnumInfo, 20)
-var file_api_sluice_proto_msgTypes = make([]protoimpl.MessageInfo, 118)
+var file_api_sluice_proto_msgTypes = make([]protoimpl.MessageInfo, 119)
 var file_api_sluice_proto_goTypes = []any{
 	(Fence)(0),                        // 0: sluice.v1.Fence
 	(After)(0),                        // 1: sluice.v1.After
@@ -12524,67 +12658,68 @@ var file_api_sluice_proto_goTypes = []any{
 	(*Tool)(nil),                      // 78: sluice.v1.Tool
 	(*GetStatusRequest)(nil),          // 79: sluice.v1.GetStatusRequest
 	(*Status)(nil),                    // 80: sluice.v1.Status
-	(*PreparedTransaction)(nil),       // 81: sluice.v1.PreparedTransaction
-	(*Home)(nil),                      // 82: sluice.v1.Home
-	(*AddHomeRequest)(nil),            // 83: sluice.v1.AddHomeRequest
-	(*AddHomeResponse)(nil),           // 84: sluice.v1.AddHomeResponse
-	(*Replica)(nil),                   // 85: sluice.v1.Replica
-	(*ReplicaHealth)(nil),             // 86: sluice.v1.ReplicaHealth
-	(*UpgradeRequest)(nil),            // 87: sluice.v1.UpgradeRequest
-	(*UpgradeResponse)(nil),           // 88: sluice.v1.UpgradeResponse
-	(*Gateway)(nil),                   // 89: sluice.v1.Gateway
-	(*ServiceStatus)(nil),             // 90: sluice.v1.ServiceStatus
-	(*GetActivityRequest)(nil),        // 91: sluice.v1.GetActivityRequest
-	(*Activity)(nil),                  // 92: sluice.v1.Activity
-	(*HotResource)(nil),               // 93: sluice.v1.HotResource
-	(*GetTimelineRequest)(nil),        // 94: sluice.v1.GetTimelineRequest
-	(*Timeline)(nil),                  // 95: sluice.v1.Timeline
-	(*Event)(nil),                     // 96: sluice.v1.Event
-	(*ListLeasesRequest)(nil),         // 97: sluice.v1.ListLeasesRequest
-	(*ListLeasesResponse)(nil),        // 98: sluice.v1.ListLeasesResponse
-	(*ListWorkflowsRequest)(nil),      // 99: sluice.v1.ListWorkflowsRequest
-	(*ListWorkflowsResponse)(nil),     // 100: sluice.v1.ListWorkflowsResponse
-	(*Workflow)(nil),                  // 101: sluice.v1.Workflow
-	(*Wait)(nil),                      // 102: sluice.v1.Wait
-	(*ListOwedRequest)(nil),           // 103: sluice.v1.ListOwedRequest
-	(*ListOwedResponse)(nil),          // 104: sluice.v1.ListOwedResponse
-	(*Owed)(nil),                      // 105: sluice.v1.Owed
-	(*ListParkedRequest)(nil),         // 106: sluice.v1.ListParkedRequest
-	(*ListParkedResponse)(nil),        // 107: sluice.v1.ListParkedResponse
-	(*Parked)(nil),                    // 108: sluice.v1.Parked
-	(*ResolveRequest)(nil),            // 109: sluice.v1.ResolveRequest
-	(*ResolveResponse)(nil),           // 110: sluice.v1.ResolveResponse
-	(*GetConfigurationRequest)(nil),   // 111: sluice.v1.GetConfigurationRequest
-	(*Configuration)(nil),             // 112: sluice.v1.Configuration
-	(*ForgetRequest)(nil),             // 113: sluice.v1.ForgetRequest
-	(*Revision)(nil),                  // 114: sluice.v1.Revision
-	(*ConfigureRequest)(nil),          // 115: sluice.v1.ConfigureRequest
-	(*ListResolutionsRequest)(nil),    // 116: sluice.v1.ListResolutionsRequest
-	(*ListResolutionsResponse)(nil),   // 117: sluice.v1.ListResolutionsResponse
-	(*Resolution)(nil),                // 118: sluice.v1.Resolution
-	(*ListApprovalsRequest)(nil),      // 119: sluice.v1.ListApprovalsRequest
-	(*ListApprovalsResponse)(nil),     // 120: sluice.v1.ListApprovalsResponse
-	(*Approval)(nil),                  // 121: sluice.v1.Approval
-	(*Preview)(nil),                   // 122: sluice.v1.Preview
-	(*Effect)(nil),                    // 123: sluice.v1.Effect
-	(*ApprovalDecision)(nil),          // 124: sluice.v1.ApprovalDecision
-	(*JudgeResponse)(nil),             // 125: sluice.v1.JudgeResponse
-	(*ListHistoryRequest)(nil),        // 126: sluice.v1.ListHistoryRequest
-	(*ListHistoryResponse)(nil),       // 127: sluice.v1.ListHistoryResponse
-	(*Finished)(nil),                  // 128: sluice.v1.Finished
-	(*GetHistoryRequest)(nil),         // 129: sluice.v1.GetHistoryRequest
-	(*History)(nil),                   // 130: sluice.v1.History
-	(*HistoryRun)(nil),                // 131: sluice.v1.HistoryRun
-	(*HistoryCall)(nil),               // 132: sluice.v1.HistoryCall
-	(*HistoryStep)(nil),               // 133: sluice.v1.HistoryStep
-	(*HistoryDelivery)(nil),           // 134: sluice.v1.HistoryDelivery
-	nil,                               // 135: sluice.v1.Welcome.ShortcutsEntry
-	(*ToolDeclaration_Threshold)(nil), // 136: sluice.v1.ToolDeclaration.Threshold
-	(*Invocation_Table)(nil),          // 137: sluice.v1.Invocation.Table
+	(*NameStatus)(nil),                // 81: sluice.v1.NameStatus
+	(*PreparedTransaction)(nil),       // 82: sluice.v1.PreparedTransaction
+	(*Home)(nil),                      // 83: sluice.v1.Home
+	(*AddHomeRequest)(nil),            // 84: sluice.v1.AddHomeRequest
+	(*AddHomeResponse)(nil),           // 85: sluice.v1.AddHomeResponse
+	(*Replica)(nil),                   // 86: sluice.v1.Replica
+	(*ReplicaHealth)(nil),             // 87: sluice.v1.ReplicaHealth
+	(*UpgradeRequest)(nil),            // 88: sluice.v1.UpgradeRequest
+	(*UpgradeResponse)(nil),           // 89: sluice.v1.UpgradeResponse
+	(*Gateway)(nil),                   // 90: sluice.v1.Gateway
+	(*ServiceStatus)(nil),             // 91: sluice.v1.ServiceStatus
+	(*GetActivityRequest)(nil),        // 92: sluice.v1.GetActivityRequest
+	(*Activity)(nil),                  // 93: sluice.v1.Activity
+	(*HotResource)(nil),               // 94: sluice.v1.HotResource
+	(*GetTimelineRequest)(nil),        // 95: sluice.v1.GetTimelineRequest
+	(*Timeline)(nil),                  // 96: sluice.v1.Timeline
+	(*Event)(nil),                     // 97: sluice.v1.Event
+	(*ListLeasesRequest)(nil),         // 98: sluice.v1.ListLeasesRequest
+	(*ListLeasesResponse)(nil),        // 99: sluice.v1.ListLeasesResponse
+	(*ListWorkflowsRequest)(nil),      // 100: sluice.v1.ListWorkflowsRequest
+	(*ListWorkflowsResponse)(nil),     // 101: sluice.v1.ListWorkflowsResponse
+	(*Workflow)(nil),                  // 102: sluice.v1.Workflow
+	(*Wait)(nil),                      // 103: sluice.v1.Wait
+	(*ListOwedRequest)(nil),           // 104: sluice.v1.ListOwedRequest
+	(*ListOwedResponse)(nil),          // 105: sluice.v1.ListOwedResponse
+	(*Owed)(nil),                      // 106: sluice.v1.Owed
+	(*ListParkedRequest)(nil),         // 107: sluice.v1.ListParkedRequest
+	(*ListParkedResponse)(nil),        // 108: sluice.v1.ListParkedResponse
+	(*Parked)(nil),                    // 109: sluice.v1.Parked
+	(*ResolveRequest)(nil),            // 110: sluice.v1.ResolveRequest
+	(*ResolveResponse)(nil),           // 111: sluice.v1.ResolveResponse
+	(*GetConfigurationRequest)(nil),   // 112: sluice.v1.GetConfigurationRequest
+	(*Configuration)(nil),             // 113: sluice.v1.Configuration
+	(*ForgetRequest)(nil),             // 114: sluice.v1.ForgetRequest
+	(*Revision)(nil),                  // 115: sluice.v1.Revision
+	(*ConfigureRequest)(nil),          // 116: sluice.v1.ConfigureRequest
+	(*ListResolutionsRequest)(nil),    // 117: sluice.v1.ListResolutionsRequest
+	(*ListResolutionsResponse)(nil),   // 118: sluice.v1.ListResolutionsResponse
+	(*Resolution)(nil),                // 119: sluice.v1.Resolution
+	(*ListApprovalsRequest)(nil),      // 120: sluice.v1.ListApprovalsRequest
+	(*ListApprovalsResponse)(nil),     // 121: sluice.v1.ListApprovalsResponse
+	(*Approval)(nil),                  // 122: sluice.v1.Approval
+	(*Preview)(nil),                   // 123: sluice.v1.Preview
+	(*Effect)(nil),                    // 124: sluice.v1.Effect
+	(*ApprovalDecision)(nil),          // 125: sluice.v1.ApprovalDecision
+	(*JudgeResponse)(nil),             // 126: sluice.v1.JudgeResponse
+	(*ListHistoryRequest)(nil),        // 127: sluice.v1.ListHistoryRequest
+	(*ListHistoryResponse)(nil),       // 128: sluice.v1.ListHistoryResponse
+	(*Finished)(nil),                  // 129: sluice.v1.Finished
+	(*GetHistoryRequest)(nil),         // 130: sluice.v1.GetHistoryRequest
+	(*History)(nil),                   // 131: sluice.v1.History
+	(*HistoryRun)(nil),                // 132: sluice.v1.HistoryRun
+	(*HistoryCall)(nil),               // 133: sluice.v1.HistoryCall
+	(*HistoryStep)(nil),               // 134: sluice.v1.HistoryStep
+	(*HistoryDelivery)(nil),           // 135: sluice.v1.HistoryDelivery
+	nil,                               // 136: sluice.v1.Welcome.ShortcutsEntry
+	(*ToolDeclaration_Threshold)(nil), // 137: sluice.v1.ToolDeclaration.Threshold
+	(*Invocation_Table)(nil),          // 138: sluice.v1.Invocation.Table
 }
 var file_api_sluice_proto_depIdxs = []int32{
 	78,  // 0: sluice.v1.Welcome.tools:type_name -> sluice.v1.Tool
-	135, // 1: sluice.v1.Welcome.shortcuts:type_name -> sluice.v1.Welcome.ShortcutsEntry
+	136, // 1: sluice.v1.Welcome.shortcuts:type_name -> sluice.v1.Welcome.ShortcutsEntry
 	22,  // 2: sluice.v1.Shortcut.arguments:type_name -> sluice.v1.ArgumentRule
 	22,  // 3: sluice.v1.Shortcut.members:type_name -> sluice.v1.ArgumentRule
 	25,  // 4: sluice.v1.WorkRequest.requests:type_name -> sluice.v1.Request
@@ -12622,8 +12757,8 @@ var file_api_sluice_proto_depIdxs = []int32{
 	30,  // 36: sluice.v1.Register.declarations:type_name -> sluice.v1.Declaration
 	32,  // 37: sluice.v1.Declaration.tool:type_name -> sluice.v1.ToolDeclaration
 	31,  // 38: sluice.v1.Declaration.collection:type_name -> sluice.v1.CollectionDeclaration
-	136, // 39: sluice.v1.ToolDeclaration.approval_above:type_name -> sluice.v1.ToolDeclaration.Threshold
-	137, // 40: sluice.v1.Invocation.collection_tables:type_name -> sluice.v1.Invocation.Table
+	137, // 39: sluice.v1.ToolDeclaration.approval_above:type_name -> sluice.v1.ToolDeclaration.Threshold
+	138, // 40: sluice.v1.Invocation.collection_tables:type_name -> sluice.v1.Invocation.Table
 	3,   // 41: sluice.v1.Return.kind:type_name -> sluice.v1.Return.Kind
 	52,  // 42: sluice.v1.BeginResponse.outcome:type_name -> sluice.v1.Outcome
 	40,  // 43: sluice.v1.CallRequest.made:type_name -> sluice.v1.MadeCall
@@ -12638,7 +12773,7 @@ var file_api_sluice_proto_depIdxs = []int32{
 	21,  // 52: sluice.v1.Answer.shortcut:type_name -> sluice.v1.Shortcut
 	40,  // 53: sluice.v1.CommitRequest.made:type_name -> sluice.v1.MadeCall
 	53,  // 54: sluice.v1.CommitRequest.submissions:type_name -> sluice.v1.SubmitRequest
-	133, // 55: sluice.v1.CommitRequest.steps:type_name -> sluice.v1.HistoryStep
+	134, // 55: sluice.v1.CommitRequest.steps:type_name -> sluice.v1.HistoryStep
 	78,  // 56: sluice.v1.CommitRequest.relied_on:type_name -> sluice.v1.Tool
 	50,  // 57: sluice.v1.CommitRequest.skipped:type_name -> sluice.v1.SkippedRepeat
 	0,   // 58: sluice.v1.CommitRequest.fence:type_name -> sluice.v1.Fence
@@ -12674,118 +12809,119 @@ var file_api_sluice_proto_depIdxs = []int32{
 	59,  // 88: sluice.v1.ListSubmissionsResponse.submissions:type_name -> sluice.v1.Submission
 	12,  // 89: sluice.v1.Error.code:type_name -> sluice.v1.Error.Code
 	78,  // 90: sluice.v1.ListToolsResponse.tools:type_name -> sluice.v1.Tool
-	90,  // 91: sluice.v1.Status.services:type_name -> sluice.v1.ServiceStatus
-	85,  // 92: sluice.v1.Status.replicas:type_name -> sluice.v1.Replica
-	89,  // 93: sluice.v1.Status.connected:type_name -> sluice.v1.Gateway
-	82,  // 94: sluice.v1.Status.homes:type_name -> sluice.v1.Home
-	81,  // 95: sluice.v1.Status.prepared:type_name -> sluice.v1.PreparedTransaction
-	85,  // 96: sluice.v1.Home.replicas:type_name -> sluice.v1.Replica
-	90,  // 97: sluice.v1.Home.services:type_name -> sluice.v1.ServiceStatus
-	13,  // 98: sluice.v1.Replica.state:type_name -> sluice.v1.Replica.State
-	86,  // 99: sluice.v1.Replica.health:type_name -> sluice.v1.ReplicaHealth
-	93,  // 100: sluice.v1.Activity.resources:type_name -> sluice.v1.HotResource
-	96,  // 101: sluice.v1.Timeline.events:type_name -> sluice.v1.Event
-	14,  // 102: sluice.v1.Event.kind:type_name -> sluice.v1.Event.Kind
-	28,  // 103: sluice.v1.ListLeasesResponse.leases:type_name -> sluice.v1.Lease
-	101, // 104: sluice.v1.ListWorkflowsResponse.workflows:type_name -> sluice.v1.Workflow
-	102, // 105: sluice.v1.Workflow.waits:type_name -> sluice.v1.Wait
-	121, // 106: sluice.v1.Workflow.approval:type_name -> sluice.v1.Approval
-	105, // 107: sluice.v1.ListOwedResponse.owed:type_name -> sluice.v1.Owed
-	90,  // 108: sluice.v1.ListOwedResponse.services:type_name -> sluice.v1.ServiceStatus
-	15,  // 109: sluice.v1.Owed.state:type_name -> sluice.v1.Owed.State
-	108, // 110: sluice.v1.ListParkedResponse.parked:type_name -> sluice.v1.Parked
-	16,  // 111: sluice.v1.ResolveRequest.action:type_name -> sluice.v1.ResolveRequest.Action
-	114, // 112: sluice.v1.Configuration.history:type_name -> sluice.v1.Revision
-	30,  // 113: sluice.v1.Configuration.declarations:type_name -> sluice.v1.Declaration
-	118, // 114: sluice.v1.ListResolutionsResponse.resolutions:type_name -> sluice.v1.Resolution
-	16,  // 115: sluice.v1.Resolution.action:type_name -> sluice.v1.ResolveRequest.Action
-	121, // 116: sluice.v1.ListApprovalsResponse.pending:type_name -> sluice.v1.Approval
-	124, // 117: sluice.v1.ListApprovalsResponse.decisions:type_name -> sluice.v1.ApprovalDecision
-	122, // 118: sluice.v1.Approval.preview:type_name -> sluice.v1.Preview
-	123, // 119: sluice.v1.Preview.effects:type_name -> sluice.v1.Effect
-	17,  // 120: sluice.v1.ApprovalDecision.kind:type_name -> sluice.v1.ApprovalDecision.Kind
-	18,  // 121: sluice.v1.ListHistoryRequest.state:type_name -> sluice.v1.ListHistoryRequest.State
-	128, // 122: sluice.v1.ListHistoryResponse.finished:type_name -> sluice.v1.Finished
-	52,  // 123: sluice.v1.Finished.outcome:type_name -> sluice.v1.Outcome
-	52,  // 124: sluice.v1.History.outcome:type_name -> sluice.v1.Outcome
-	131, // 125: sluice.v1.History.runs:type_name -> sluice.v1.HistoryRun
-	134, // 126: sluice.v1.History.deliveries:type_name -> sluice.v1.HistoryDelivery
-	108, // 127: sluice.v1.History.parked:type_name -> sluice.v1.Parked
-	118, // 128: sluice.v1.History.resolutions:type_name -> sluice.v1.Resolution
-	104, // 129: sluice.v1.History.late:type_name -> sluice.v1.ListOwedResponse
-	132, // 130: sluice.v1.HistoryRun.calls:type_name -> sluice.v1.HistoryCall
-	133, // 131: sluice.v1.HistoryRun.steps:type_name -> sluice.v1.HistoryStep
-	132, // 132: sluice.v1.HistoryRun.changes:type_name -> sluice.v1.HistoryCall
-	52,  // 133: sluice.v1.HistoryRun.outcome:type_name -> sluice.v1.Outcome
-	4,   // 134: sluice.v1.HistoryCall.kind:type_name -> sluice.v1.Answer.Kind
-	75,  // 135: sluice.v1.HistoryCall.error:type_name -> sluice.v1.Error
-	19,  // 136: sluice.v1.HistoryDelivery.result:type_name -> sluice.v1.HistoryDelivery.Result
-	21,  // 137: sluice.v1.Welcome.ShortcutsEntry.value:type_name -> sluice.v1.Shortcut
-	36,  // 138: sluice.v1.Sluice.Begin:input_type -> sluice.v1.BeginRequest
-	38,  // 139: sluice.v1.Sluice.Call:input_type -> sluice.v1.CallRequest
-	45,  // 140: sluice.v1.Sluice.Commit:input_type -> sluice.v1.CommitRequest
-	49,  // 141: sluice.v1.Sluice.Abort:input_type -> sluice.v1.AbortRequest
-	53,  // 142: sluice.v1.Sluice.Submit:input_type -> sluice.v1.SubmitRequest
-	58,  // 143: sluice.v1.Sluice.GetSubmission:input_type -> sluice.v1.GetSubmissionRequest
-	61,  // 144: sluice.v1.Sluice.Steer:input_type -> sluice.v1.SteerRequest
-	54,  // 145: sluice.v1.Sluice.Signal:input_type -> sluice.v1.SignalRequest
-	51,  // 146: sluice.v1.Sluice.GetOutcome:input_type -> sluice.v1.GetOutcomeRequest
-	76,  // 147: sluice.v1.Sluice.ListTools:input_type -> sluice.v1.ListToolsRequest
-	79,  // 148: sluice.v1.Admin.GetStatus:input_type -> sluice.v1.GetStatusRequest
-	91,  // 149: sluice.v1.Admin.GetActivity:input_type -> sluice.v1.GetActivityRequest
-	94,  // 150: sluice.v1.Admin.GetTimeline:input_type -> sluice.v1.GetTimelineRequest
-	97,  // 151: sluice.v1.Admin.ListLeases:input_type -> sluice.v1.ListLeasesRequest
-	99,  // 152: sluice.v1.Admin.ListWorkflows:input_type -> sluice.v1.ListWorkflowsRequest
-	126, // 153: sluice.v1.Admin.ListHistory:input_type -> sluice.v1.ListHistoryRequest
-	129, // 154: sluice.v1.Admin.GetHistory:input_type -> sluice.v1.GetHistoryRequest
-	70,  // 155: sluice.v1.Admin.ListSubmissions:input_type -> sluice.v1.ListSubmissionsRequest
-	71,  // 156: sluice.v1.Admin.ListSchedules:input_type -> sluice.v1.ListSchedulesRequest
-	106, // 157: sluice.v1.Admin.ListParked:input_type -> sluice.v1.ListParkedRequest
-	103, // 158: sluice.v1.Admin.ListOwed:input_type -> sluice.v1.ListOwedRequest
-	109, // 159: sluice.v1.Admin.Resolve:input_type -> sluice.v1.ResolveRequest
-	116, // 160: sluice.v1.Admin.ListResolutions:input_type -> sluice.v1.ListResolutionsRequest
-	119, // 161: sluice.v1.Admin.ListApprovals:input_type -> sluice.v1.ListApprovalsRequest
-	124, // 162: sluice.v1.Admin.Judge:input_type -> sluice.v1.ApprovalDecision
-	111, // 163: sluice.v1.Admin.GetConfiguration:input_type -> sluice.v1.GetConfigurationRequest
-	115, // 164: sluice.v1.Admin.Configure:input_type -> sluice.v1.ConfigureRequest
-	113, // 165: sluice.v1.Admin.Forget:input_type -> sluice.v1.ForgetRequest
-	83,  // 166: sluice.v1.Admin.AddHome:input_type -> sluice.v1.AddHomeRequest
-	87,  // 167: sluice.v1.Admin.Upgrade:input_type -> sluice.v1.UpgradeRequest
-	37,  // 168: sluice.v1.Sluice.Begin:output_type -> sluice.v1.BeginResponse
-	41,  // 169: sluice.v1.Sluice.Call:output_type -> sluice.v1.CallResponse
-	46,  // 170: sluice.v1.Sluice.Commit:output_type -> sluice.v1.CommitResponse
-	52,  // 171: sluice.v1.Sluice.Abort:output_type -> sluice.v1.Outcome
-	59,  // 172: sluice.v1.Sluice.Submit:output_type -> sluice.v1.Submission
-	59,  // 173: sluice.v1.Sluice.GetSubmission:output_type -> sluice.v1.Submission
-	59,  // 174: sluice.v1.Sluice.Steer:output_type -> sluice.v1.Submission
-	55,  // 175: sluice.v1.Sluice.Signal:output_type -> sluice.v1.SignalResponse
-	52,  // 176: sluice.v1.Sluice.GetOutcome:output_type -> sluice.v1.Outcome
-	77,  // 177: sluice.v1.Sluice.ListTools:output_type -> sluice.v1.ListToolsResponse
-	80,  // 178: sluice.v1.Admin.GetStatus:output_type -> sluice.v1.Status
-	92,  // 179: sluice.v1.Admin.GetActivity:output_type -> sluice.v1.Activity
-	95,  // 180: sluice.v1.Admin.GetTimeline:output_type -> sluice.v1.Timeline
-	98,  // 181: sluice.v1.Admin.ListLeases:output_type -> sluice.v1.ListLeasesResponse
-	100, // 182: sluice.v1.Admin.ListWorkflows:output_type -> sluice.v1.ListWorkflowsResponse
-	127, // 183: sluice.v1.Admin.ListHistory:output_type -> sluice.v1.ListHistoryResponse
-	130, // 184: sluice.v1.Admin.GetHistory:output_type -> sluice.v1.History
-	74,  // 185: sluice.v1.Admin.ListSubmissions:output_type -> sluice.v1.ListSubmissionsResponse
-	72,  // 186: sluice.v1.Admin.ListSchedules:output_type -> sluice.v1.ListSchedulesResponse
-	107, // 187: sluice.v1.Admin.ListParked:output_type -> sluice.v1.ListParkedResponse
-	104, // 188: sluice.v1.Admin.ListOwed:output_type -> sluice.v1.ListOwedResponse
-	110, // 189: sluice.v1.Admin.Resolve:output_type -> sluice.v1.ResolveResponse
-	117, // 190: sluice.v1.Admin.ListResolutions:output_type -> sluice.v1.ListResolutionsResponse
-	120, // 191: sluice.v1.Admin.ListApprovals:output_type -> sluice.v1.ListApprovalsResponse
-	125, // 192: sluice.v1.Admin.Judge:output_type -> sluice.v1.JudgeResponse
-	112, // 193: sluice.v1.Admin.GetConfiguration:output_type -> sluice.v1.Configuration
-	112, // 194: sluice.v1.Admin.Configure:output_type -> sluice.v1.Configuration
-	112, // 195: sluice.v1.Admin.Forget:output_type -> sluice.v1.Configuration
-	84,  // 196: sluice.v1.Admin.AddHome:output_type -> sluice.v1.AddHomeResponse
-	88,  // 197: sluice.v1.Admin.Upgrade:output_type -> sluice.v1.UpgradeResponse
-	168, // [168:198] is the sub-list for method output_type
-	138, // [138:168] is the sub-list for method input_type
-	138, // [138:138] is the sub-list for extension type_name
-	138, // [138:138] is the sub-list for extension extendee
-	0,   // [0:138] is the sub-list for field type_name
+	91,  // 91: sluice.v1.Status.services:type_name -> sluice.v1.ServiceStatus
+	86,  // 92: sluice.v1.Status.replicas:type_name -> sluice.v1.Replica
+	90,  // 93: sluice.v1.Status.connected:type_name -> sluice.v1.Gateway
+	81,  // 94: sluice.v1.Status.names:type_name -> sluice.v1.NameStatus
+	83,  // 95: sluice.v1.Status.homes:type_name -> sluice.v1.Home
+	82,  // 96: sluice.v1.Status.prepared:type_name -> sluice.v1.PreparedTransaction
+	86,  // 97: sluice.v1.Home.replicas:type_name -> sluice.v1.Replica
+	91,  // 98: sluice.v1.Home.services:type_name -> sluice.v1.ServiceStatus
+	13,  // 99: sluice.v1.Replica.state:type_name -> sluice.v1.Replica.State
+	87,  // 100: sluice.v1.Replica.health:type_name -> sluice.v1.ReplicaHealth
+	94,  // 101: sluice.v1.Activity.resources:type_name -> sluice.v1.HotResource
+	97,  // 102: sluice.v1.Timeline.events:type_name -> sluice.v1.Event
+	14,  // 103: sluice.v1.Event.kind:type_name -> sluice.v1.Event.Kind
+	28,  // 104: sluice.v1.ListLeasesResponse.leases:type_name -> sluice.v1.Lease
+	102, // 105: sluice.v1.ListWorkflowsResponse.workflows:type_name -> sluice.v1.Workflow
+	103, // 106: sluice.v1.Workflow.waits:type_name -> sluice.v1.Wait
+	122, // 107: sluice.v1.Workflow.approval:type_name -> sluice.v1.Approval
+	106, // 108: sluice.v1.ListOwedResponse.owed:type_name -> sluice.v1.Owed
+	91,  // 109: sluice.v1.ListOwedResponse.services:type_name -> sluice.v1.ServiceStatus
+	15,  // 110: sluice.v1.Owed.state:type_name -> sluice.v1.Owed.State
+	109, // 111: sluice.v1.ListParkedResponse.parked:type_name -> sluice.v1.Parked
+	16,  // 112: sluice.v1.ResolveRequest.action:type_name -> sluice.v1.ResolveRequest.Action
+	115, // 113: sluice.v1.Configuration.history:type_name -> sluice.v1.Revision
+	30,  // 114: sluice.v1.Configuration.declarations:type_name -> sluice.v1.Declaration
+	119, // 115: sluice.v1.ListResolutionsResponse.resolutions:type_name -> sluice.v1.Resolution
+	16,  // 116: sluice.v1.Resolution.action:type_name -> sluice.v1.ResolveRequest.Action
+	122, // 117: sluice.v1.ListApprovalsResponse.pending:type_name -> sluice.v1.Approval
+	125, // 118: sluice.v1.ListApprovalsResponse.decisions:type_name -> sluice.v1.ApprovalDecision
+	123, // 119: sluice.v1.Approval.preview:type_name -> sluice.v1.Preview
+	124, // 120: sluice.v1.Preview.effects:type_name -> sluice.v1.Effect
+	17,  // 121: sluice.v1.ApprovalDecision.kind:type_name -> sluice.v1.ApprovalDecision.Kind
+	18,  // 122: sluice.v1.ListHistoryRequest.state:type_name -> sluice.v1.ListHistoryRequest.State
+	129, // 123: sluice.v1.ListHistoryResponse.finished:type_name -> sluice.v1.Finished
+	52,  // 124: sluice.v1.Finished.outcome:type_name -> sluice.v1.Outcome
+	52,  // 125: sluice.v1.History.outcome:type_name -> sluice.v1.Outcome
+	132, // 126: sluice.v1.History.runs:type_name -> sluice.v1.HistoryRun
+	135, // 127: sluice.v1.History.deliveries:type_name -> sluice.v1.HistoryDelivery
+	109, // 128: sluice.v1.History.parked:type_name -> sluice.v1.Parked
+	119, // 129: sluice.v1.History.resolutions:type_name -> sluice.v1.Resolution
+	105, // 130: sluice.v1.History.late:type_name -> sluice.v1.ListOwedResponse
+	133, // 131: sluice.v1.HistoryRun.calls:type_name -> sluice.v1.HistoryCall
+	134, // 132: sluice.v1.HistoryRun.steps:type_name -> sluice.v1.HistoryStep
+	133, // 133: sluice.v1.HistoryRun.changes:type_name -> sluice.v1.HistoryCall
+	52,  // 134: sluice.v1.HistoryRun.outcome:type_name -> sluice.v1.Outcome
+	4,   // 135: sluice.v1.HistoryCall.kind:type_name -> sluice.v1.Answer.Kind
+	75,  // 136: sluice.v1.HistoryCall.error:type_name -> sluice.v1.Error
+	19,  // 137: sluice.v1.HistoryDelivery.result:type_name -> sluice.v1.HistoryDelivery.Result
+	21,  // 138: sluice.v1.Welcome.ShortcutsEntry.value:type_name -> sluice.v1.Shortcut
+	36,  // 139: sluice.v1.Sluice.Begin:input_type -> sluice.v1.BeginRequest
+	38,  // 140: sluice.v1.Sluice.Call:input_type -> sluice.v1.CallRequest
+	45,  // 141: sluice.v1.Sluice.Commit:input_type -> sluice.v1.CommitRequest
+	49,  // 142: sluice.v1.Sluice.Abort:input_type -> sluice.v1.AbortRequest
+	53,  // 143: sluice.v1.Sluice.Submit:input_type -> sluice.v1.SubmitRequest
+	58,  // 144: sluice.v1.Sluice.GetSubmission:input_type -> sluice.v1.GetSubmissionRequest
+	61,  // 145: sluice.v1.Sluice.Steer:input_type -> sluice.v1.SteerRequest
+	54,  // 146: sluice.v1.Sluice.Signal:input_type -> sluice.v1.SignalRequest
+	51,  // 147: sluice.v1.Sluice.GetOutcome:input_type -> sluice.v1.GetOutcomeRequest
+	76,  // 148: sluice.v1.Sluice.ListTools:input_type -> sluice.v1.ListToolsRequest
+	79,  // 149: sluice.v1.Admin.GetStatus:input_type -> sluice.v1.GetStatusRequest
+	92,  // 150: sluice.v1.Admin.GetActivity:input_type -> sluice.v1.GetActivityRequest
+	95,  // 151: sluice.v1.Admin.GetTimeline:input_type -> sluice.v1.GetTimelineRequest
+	98,  // 152: sluice.v1.Admin.ListLeases:input_type -> sluice.v1.ListLeasesRequest
+	100, // 153: sluice.v1.Admin.ListWorkflows:input_type -> sluice.v1.ListWorkflowsRequest
+	127, // 154: sluice.v1.Admin.ListHistory:input_type -> sluice.v1.ListHistoryRequest
+	130, // 155: sluice.v1.Admin.GetHistory:input_type -> sluice.v1.GetHistoryRequest
+	70,  // 156: sluice.v1.Admin.ListSubmissions:input_type -> sluice.v1.ListSubmissionsRequest
+	71,  // 157: sluice.v1.Admin.ListSchedules:input_type -> sluice.v1.ListSchedulesRequest
+	107, // 158: sluice.v1.Admin.ListParked:input_type -> sluice.v1.ListParkedRequest
+	104, // 159: sluice.v1.Admin.ListOwed:input_type -> sluice.v1.ListOwedRequest
+	110, // 160: sluice.v1.Admin.Resolve:input_type -> sluice.v1.ResolveRequest
+	117, // 161: sluice.v1.Admin.ListResolutions:input_type -> sluice.v1.ListResolutionsRequest
+	120, // 162: sluice.v1.Admin.ListApprovals:input_type -> sluice.v1.ListApprovalsRequest
+	125, // 163: sluice.v1.Admin.Judge:input_type -> sluice.v1.ApprovalDecision
+	112, // 164: sluice.v1.Admin.GetConfiguration:input_type -> sluice.v1.GetConfigurationRequest
+	116, // 165: sluice.v1.Admin.Configure:input_type -> sluice.v1.ConfigureRequest
+	114, // 166: sluice.v1.Admin.Forget:input_type -> sluice.v1.ForgetRequest
+	84,  // 167: sluice.v1.Admin.AddHome:input_type -> sluice.v1.AddHomeRequest
+	88,  // 168: sluice.v1.Admin.Upgrade:input_type -> sluice.v1.UpgradeRequest
+	37,  // 169: sluice.v1.Sluice.Begin:output_type -> sluice.v1.BeginResponse
+	41,  // 170: sluice.v1.Sluice.Call:output_type -> sluice.v1.CallResponse
+	46,  // 171: sluice.v1.Sluice.Commit:output_type -> sluice.v1.CommitResponse
+	52,  // 172: sluice.v1.Sluice.Abort:output_type -> sluice.v1.Outcome
+	59,  // 173: sluice.v1.Sluice.Submit:output_type -> sluice.v1.Submission
+	59,  // 174: sluice.v1.Sluice.GetSubmission:output_type -> sluice.v1.Submission
+	59,  // 175: sluice.v1.Sluice.Steer:output_type -> sluice.v1.Submission
+	55,  // 176: sluice.v1.Sluice.Signal:output_type -> sluice.v1.SignalResponse
+	52,  // 177: sluice.v1.Sluice.GetOutcome:output_type -> sluice.v1.Outcome
+	77,  // 178: sluice.v1.Sluice.ListTools:output_type -> sluice.v1.ListToolsResponse
+	80,  // 179: sluice.v1.Admin.GetStatus:output_type -> sluice.v1.Status
+	93,  // 180: sluice.v1.Admin.GetActivity:output_type -> sluice.v1.Activity
+	96,  // 181: sluice.v1.Admin.GetTimeline:output_type -> sluice.v1.Timeline
+	99,  // 182: sluice.v1.Admin.ListLeases:output_type -> sluice.v1.ListLeasesResponse
+	101, // 183: sluice.v1.Admin.ListWorkflows:output_type -> sluice.v1.ListWorkflowsResponse
+	128, // 184: sluice.v1.Admin.ListHistory:output_type -> sluice.v1.ListHistoryResponse
+	131, // 185: sluice.v1.Admin.GetHistory:output_type -> sluice.v1.History
+	74,  // 186: sluice.v1.Admin.ListSubmissions:output_type -> sluice.v1.ListSubmissionsResponse
+	72,  // 187: sluice.v1.Admin.ListSchedules:output_type -> sluice.v1.ListSchedulesResponse
+	108, // 188: sluice.v1.Admin.ListParked:output_type -> sluice.v1.ListParkedResponse
+	105, // 189: sluice.v1.Admin.ListOwed:output_type -> sluice.v1.ListOwedResponse
+	111, // 190: sluice.v1.Admin.Resolve:output_type -> sluice.v1.ResolveResponse
+	118, // 191: sluice.v1.Admin.ListResolutions:output_type -> sluice.v1.ListResolutionsResponse
+	121, // 192: sluice.v1.Admin.ListApprovals:output_type -> sluice.v1.ListApprovalsResponse
+	126, // 193: sluice.v1.Admin.Judge:output_type -> sluice.v1.JudgeResponse
+	113, // 194: sluice.v1.Admin.GetConfiguration:output_type -> sluice.v1.Configuration
+	113, // 195: sluice.v1.Admin.Configure:output_type -> sluice.v1.Configuration
+	113, // 196: sluice.v1.Admin.Forget:output_type -> sluice.v1.Configuration
+	85,  // 197: sluice.v1.Admin.AddHome:output_type -> sluice.v1.AddHomeResponse
+	89,  // 198: sluice.v1.Admin.Upgrade:output_type -> sluice.v1.UpgradeResponse
+	169, // [169:199] is the sub-list for method output_type
+	139, // [139:169] is the sub-list for method input_type
+	139, // [139:139] is the sub-list for extension type_name
+	139, // [139:139] is the sub-list for extension extendee
+	0,   // [0:139] is the sub-list for field type_name
 }
 
 func init() { file_api_sluice_proto_init() }
@@ -12839,14 +12975,15 @@ func file_api_sluice_proto_init() {
 	file_api_sluice_proto_msgTypes[45].OneofWrappers = []any{}
 	file_api_sluice_proto_msgTypes[50].OneofWrappers = []any{}
 	file_api_sluice_proto_msgTypes[55].OneofWrappers = []any{}
-	file_api_sluice_proto_msgTypes[82].OneofWrappers = []any{}
+	file_api_sluice_proto_msgTypes[61].OneofWrappers = []any{}
+	file_api_sluice_proto_msgTypes[83].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_sluice_proto_rawDesc), len(file_api_sluice_proto_rawDesc)),
 			NumEnums:      20,
-			NumMessages:   118,
+			NumMessages:   119,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -198,6 +198,9 @@ func (t *attempt) sendBegin(l *link) {
 		Lease: t.lease, Incarnation: t.incarnations, Receipts: t.receipts,
 		Patient: t.incarnations == 0 && t.ahead && t.client.beginsUnawaited.Load(),
 	}
+	if t.run.number > 1 {
+		begin.Run = t.run.number
+	}
 	t.patient, begin.AnswerMayWait = begin.Patient, begin.Patient && l.stream.busy()
 	if a := t.workflow.assignment; a != nil {
 		begin.Name, begin.Grant, begin.Adopts = a.Name, a.Grant, a.Attempt != 0

@@ -22,6 +22,9 @@ func Snapshot[T any](ctx context.Context, tx *Tx, fn func(context.Context, *Tx) 
 		return nil, err
 	}
 	err = tx.step(ctx, declaredStep{name: snapshotStep}, "reads", func(_ string, recorded []byte) (result, record []byte, err error) {
+		if err := tx.run.attempt.leaveFence(); err != nil { // also for a replay, whose Tx knows of no fence
+			return nil, nil, err
+		}
 		if recorded == nil || json.Unmarshal(recorded, &taken) != nil || !replaySnapshot(ctx, tx.run.attempt, taken.Reads, body) {
 			if taken, err = takeSnapshot(ctx, tx.run.attempt, body); err != nil {
 				return nil, nil, err
@@ -52,9 +55,6 @@ type snapshot struct {
 }
 
 func takeSnapshot(ctx context.Context, caller *attempt, fn func(context.Context, *Tx) (any, error)) (taken snapshot, err error) {
-	if err := caller.leaveFence(); err != nil {
-		return taken, err
-	}
 	spec := Workflow{ID: "snapshot/" + rand.Text(), BeginFirst: true, caller: caller}
 	var last *run
 	w, err := prepare(caller.client, spec, func(ctx context.Context, tx *Tx) (any, error) {

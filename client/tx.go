@@ -58,12 +58,24 @@ func (tx *Tx) Changes() []*api.Change { return tx.run.changes }
 
 // Cancel aborts the attempt, from any goroutine, also after the function has returned.
 // [Run] still waits for the outcome, which says whether the commit came first.
-// While a run is fenced, its cause is withheld.
-func (tx *Tx) Cancel(cause error) {
-	if tx.run.attempt.fenced.Load() != nil {
+//
+// A [Tx.Fenced] run may be cancelling because of a value that never commits. So its Tx ends only that run, and returns an
+// error. The function is then run again, unless the commit came first. To cancel from outside, end the context that Run was given.
+func (tx *Tx) Cancel(cause error) error {
+	t := tx.run.attempt
+	if tx.Fenced() {
+		tx.locked(func() {
+			if !tx.run.sealed {
+				tx.run.leftFence.Store(true)
+			}
+		})
+		return errLeftFence
+	}
+	if t.fenced.Load() != nil {
 		cause = errCancelled
 	}
-	tx.run.attempt.cancel(cause)
+	t.cancel(cause)
+	return nil
 }
 
 // hold takes the Tx for one operation, until release.

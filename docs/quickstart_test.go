@@ -28,7 +28,7 @@ func TestQuickStarts(t *testing.T) {
 	// All that the pages install is on this machine already, and was verified when it came.
 	env := []string{"SLUICE=" + root, "PATH=" + path, "npm_config_offline=true", "npm_config_audit=false", "GONOSUMDB=*"}
 	typeCheck := `"$SLUICE/sdk/typescript/node_modules/.bin/tsc" --noEmit --strict --module nodenext --types node --typeRoots "$SLUICE/sdk/typescript/node_modules/@types" *.ts`
-	for page, afterwards := range map[string]string{"go.md": "go vet", "typescript.md": typeCheck, "../examples/typescript/repair.md": typeCheck, "mcp.md": ""} {
+	for page, afterwards := range map[string]string{"go.md": "go vet", "typescript.md": typeCheck, "../examples/typescript/repair.md": typeCheck, "../examples/mcp/README.md": ""} {
 		t.Run(page, func(t *testing.T) {
 			t.Parallel()
 			u := user{t, t.TempDir(), env}

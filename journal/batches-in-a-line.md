@@ -123,7 +123,17 @@ These held, by reading alone: no early row survives a verdict that differs, also
 a follower ends its promises' prepared transactions no sooner than one longer batch would; and `count`, `parse` and `add` give what the general paths do.
 So did eight failovers of a full line, four of each database, at a random message and beside another writer: both databases had just the accepted intents. No restore was run, and no promise in a follower.
 
+Another reader tried the open followers, the guard, the memos, the listening and the triggers that set the time. It too found that an intent which joined late stored an old `now()`, and nothing else that answers wrongly.
+
+- `TestFollowersAgreeWithTheStepper` draws schemas, slices and shared rows. Another program updates, deletes and inserts between the moves and just before a guard. 90 fresh seeds agreed, and it fails if the guard or the bet goes unchecked.
+- `TestALaneThatListensConfirmsNothingThatItsStandbyLacks` stops a standby's receiver while the lane listens, with and without the right to `pg_sleep`.
+- Two trials were not kept. In one, 774 migrations (checks, triggers, types) came between those moves. In the other, each database failed over five times under open followers, to a standby whose stream had stopped. Both held.
+- These held by reading alone: revoked intents, and a guard's wait that is cancelled just as it gets its advisory lock, which the rollback frees.
+- [Slices kept a follower's rows locked behind a stalled batch](bugs/slices-keep-a-follower-open.md).
+
 ## What is left
+
+[A later entry](a-lane-on-long-links.md) reopens the followers, and builds the guard.
 
 - A follower's turn still judges every intent, and checks every table for alterations. Those are about a third of a full turn, and 5% of a light one.
 - A lane's window is at most 2,048 intents, which is near what a full line holds.

@@ -817,3 +817,14 @@ None of these is known to lose data or to commit a wrong answer. [audits.md](aud
 - **Symptom.** Seed 7307646652476, in which the orderer's clock is put back and a home's is not.
 - **Cause.** A relay compared a home's dates with the orderer's time of day.
 - **Fix.** A job [carries the time of its own log](bugs/hold-aged-by-another-logs-time.md).
+
+## A gateway panicked at a gap in a run
+
+- **Symptom.** Seed 50178961948917: a nil call, while a balance was loaded after a move.
+- **Fix.** That load [looks only before the gap](bugs/gap-in-a-run-crashes-a-gateway.md).
+
+## A simulated carrier refused a purchase where nothing may fail
+
+- **Symptom.** Seed 50178961949608: an option expired in a backlog "though nothing has failed".
+- **Cause.** The simulator's. Its plan mixed a crowd of purchases with stages that hear of refusals. A refused purchase was parked, and its retry went to the end of the backlog.
+- **Fix.** That plan refuses no purchase. The check is as it was.

@@ -100,9 +100,9 @@ A slow repair that had missed also kept its claim for a second pause, which the 
 | the gateway checks the fence, and seals | 0.16 | 0.22 |
 | to the log, its consensus, and the next repair | 3.86 | 4.98 |
 
-A turn grows with the links: at round trips of 3.5 ms, on starved cores, the row took 51 a second. The top manifest needs 68 at 6,000 workflows a second, and 136 at 12,000.
+A turn grows with the links: at round trips of 3.5 ms, on starved cores, the row took 51 a second. The top manifest needs about 35 in the real day, the peak day and its double, since those spread the manifests. (We first took it to need 68 and 136.)
 Three round trips are 4.3 of those 5.9 ms, so little is left to tune. Each miss also wastes the turns of the seals that are in the lane, which was 12 to 17% of all.
-The leader could send the next repair when it gets a seal, and not once that is logged. That would save about 2.5 ms, but a gateway would have to start a run that the log has not asked for. It was not built.
+The leader could send the next repair when it gets a seal, and not once that is logged. That would save about 2.5 ms, but a gateway would have to start a run that the log has not asked for. [Tickets](popular-rows-apart.md) later did it another way.
 
 ## The checks
 
@@ -117,7 +117,7 @@ The tests first held a write in its lane with a trigger that slept. On a loaded 
 ## The attempt to break it
 
 A tester read every way out of a run, in the log, the gateway and the three SDKs, and found none for a pending value that the list above lacks, apart from the last two points below.
-The weak side was the way in: **a fenced run's review is shorter than any other's,** and three things committed that should have failed. See [fenced-run-skips-a-review](bugs/fenced-run-skips-a-review.md). Whoever adds a check to the review must ask whether `prepareFenced` has it.
+The weak side was the way in: **a fenced run's review is shorter than any other's,** and three things committed that should have failed. See [fenced-run-skips-a-review](bugs/fenced-run-skips-a-review.md). `prepareFenced` now runs the same phases as any other seal.
 
 With the mutant that has no fence, 20 s of `popular-row.toml` at 0.4 of its rate gave the checker 55 dirty reads. The real code gave none.
 The checker excused a discarded run all its reads, and now still checks its balances.
@@ -126,8 +126,7 @@ The same tester read the table shortcuts, and found no wrong answer: the review 
 
 ## What is left
 
-- Where a trigger changes a row's columns, every pending value is wrong. The row then takes what it would without chains, and its workflows waste up to eight runs.
+- Where a trigger changes a row's columns, every pending value is wrong. The row then takes what it would without chains, and its workflows miss up to eight times.
 - The database is sent a fenced run's writes. It rolls them back, but not a sequence's number, or what a trigger does outside it.
 - An operator who resolves a stopped lane's intent as done, where the database has not applied it, vouches for its reads. That is so of any intent.
-- Go's `Tx.Cancel` ends the attempt in a fenced run too, since it may come from outside. Only its cause is withheld.
-- What is no error of the function passes through the SDK: Python's `SystemExit`, or the cause with which it cancels its caller's own context.
+- A function can still end its caller's own context, its goroutine or its process, or spoil its own input. Its attempt then ends, with no word of the value. [The other ways out are closed](bugs/fenced-run-ends-its-attempt.md).

@@ -695,4 +695,79 @@ A reader who had written none of them checked these.
 
 | test | verdict |
 | --- | --- |
-| `placeLast`, for the seed 57000000003247 | **Narrowly weaker,** by reading. The seed's order was valid, and a torn snapshot is still caught. But a joint commit also moves past later intents of the store's lane, which that seed does not need. So a snapshot that shows an outside write without such an intent now passes. It should move only past outside writes. The rule also rests on the outside program never reading the board |
+| `placeLast`, for the seed 57000000003247 | **Narrowly weaker,** by reading. The seed's order was valid, and a torn snapshot is still caught. But a joint commit also moves past later intents of the store's lane, which that seed does not need. So a snapshot that shows an outside write without such an intent now passes. It should move only past outside writes. The rule also rests on the outside program never reading the board. **Since mended:** it moves only past the outside writes that follow it directly |
+
+## Open followers
+
+| test | verdict |
+| --- | --- |
+| `TestALine` and the cut at every message | As strict. The patient batch now waits at a later stage, and the old seeds keep their batches and cuts |
+| `TestOnlyLoggersFold`, the successors' tests, the crash in `TestJointFaults` | As strict: new cases, a new signature, and a helper that has moved |
+
+## Tickets, rooms and the window on seals
+
+| test | verdict |
+| --- | --- |
+| the four scripts of adds and chains whose output changed | As strict. Each now pins the new order, and the twin and the serial replay still judge it |
+| the checker's fenced reads, and `TestAGatewayKeepsTheFenceByItself` | Stricter. A discarded run was excused any value, and "aborts" keeps both of its assertions |
+| `oneByOne`, `TestARoomHasACopyOfItsOwn` | As strict. A decider's seal is wiped once its room is free, since it is now the kept one |
+| `TestClaimsStayLiveWhereverTheyAreKept` | Stricter. Its names now fall in several classes, and some claims are deferred |
+| the backlog of a fault, and the heap's growth | As strict. The deleted test was the weaker twin of a case that is back at its old load, and the heap's rule has changed |
+
+## Watches, late refreshes, crowded purchases and sagas
+
+All by reading.
+
+| test | verdict |
+| --- | --- |
+| `TestACallersRequestsShareOneWatch` | As strict. It still wants one Watch for four requests, and pins the one that reads the end |
+| `TestAnAttemptThatWaitsForAServiceIsNotIdleThoughItsRefreshIsLate` | Sound, and no longer expected to fail. Its refresh now waits in a queue, as a starved gateway's does, and for twice as long |
+| `placeLast`, narrowed | Stricter, as was asked |
+| `refusesForStages` in the plan `Crowded` | The check is unchanged, and that plan's premise is that nothing fails. **The workload is narrower:** no seed now has a refused purchase in a backlog. Other plans still refuse purchases |
+| the checker's rules for sagas | `Check` never sets `saga`, so a run of Sluice is excused nothing. One rule, for a reversal with no account, did not ask for it. No run of Sluice could reach that, and now it asks |
+
+## Two applies, and the claim of read locks
+
+| test | verdict |
+| --- | --- |
+| `_closing.py` | Stricter. Three programs close the account, one at each level of isolation |
+| `TestABookingMayReadAndWriteInTwoDatabases` | As strict. The row that it no longer gets is the subject of `TestTheDatabaseThatAloneLocksWhatWasReadCommitsLast` |
+| `TestPromisesOnDrawnSchemas` | A little weaker, and it had to be. Busy counts as refused only after a move to early, and never as accepted |
+| "a release spares the read locks of an apply that has begun" | As strict. Only its last apply is repeated, after all the assertions on the release |
+
+## The simulator's check that a commit is visible
+
+`checkVisible` had been made to pass over the first of a promise's two applies. **That was weaker, and not needed, so it is taken out.** The first apply's verdict goes through `concludeOrHold` like any other, so the second cannot begin while a participant has only prepared the first.
+
+Without the exception, 300 mixed seeds and 300 with promises passed. But only 10 of them had two applies, and one had a prepared first apply. So 800 seeds with promises were played with two applies forced on every promise that prepares. In 169 a participant prepared a first apply, and the check never failed.
+No seed lost that participant before its commit, so the held verdict of a first apply rests on reading. The simulator also makes all the steps in the second apply.
+
+One forced seed, 26000000000254, failed another check. Both applies were lost and parked, and the simulated operator made all the writes for each. A real one is shown only that apply's writes (`describeLostWrites`). The simulated one now makes them once.
+
+## The call's back-off, and a stranded first apply
+
+A second reader found both changes as strict. `TestAWriteThatNothingCanProveNamesTheGrantThatItNeeds` asks again only after an answer that says the call was not tried, and still checks that the stock fell once.
+`makeStranded` changes what the simulated operator does, and no check.
+
+## Five tests that failed now and then
+
+[flaky-tests](flaky-tests.md) has the reasons for these changes. The verdicts are a second reader's.
+
+| test | verdict |
+| --- | --- |
+| `TestNoFailoverGivesAnIDOutAgain` | Stricter. Its next id is now always drawn from the promoted server. The old primary, which could answer before, proved nothing |
+| `TestADroppedCollectionIsNoLossInADatabaseThatWasOnlyRead` | Stricter, likewise. It could look for parked commits before any gateway had met the promoted server |
+| `TestKnownLimitAFullOrdererStarvesTheFeedOfAHome` | As strict for its bug. With the fix taken out, the old test failed in 4 of 6 runs, and the new one in 9 of 15, so neither is sure to notice. About 500 of its 600 workflows commit. No race detector watches this flood any longer |
+| `TestPostgreSQL/a_hot_row_loses_no_update` | A little weaker, since it allowed any number of ids. It now allows one at most |
+| `TestAGatewayLeavesNoKeyOfADumpInAnEmptyDatabase` | As strict. The count only ended a wait, and two notes of one kind can no longer end it |
+
+## The last four
+
+The verdicts are a second reader's. Only the third was run.
+
+| test | verdict |
+| --- | --- |
+| the ports of `release/machine_test.go` | As strict. It reserves them as `pgtest` and the lab do, and no check has changed |
+| `TestNoReplayRepeatsAWriteWhoseRecordWasDropped` | As strict. Only its message has changed, so its one failure is still unexplained |
+| `reload_test.go` | As strict for the default. Its SQL is empty if the tables exist, so the test shows that nothing moves. **Weaker for `--own-schema`,** whose expected failure was dropped although [two of its three cases could be prevented](bugs/reload-without-own-schema.md#a-second-readers-verdict). Those two are back. `TestAnAdministratorMakesTheTablesInPlace` has no second role, and so does not test the grant |
+| `TestPythonALostSessionCallIsNotUndone` | Stricter. It wants the same 500 points, and also one undo made and the other parked with its cause. Neither version tests that a lost, committed call is named |

@@ -24,7 +24,7 @@ Rules are grouped by mechanism and so are out of numerical order. A test therefo
 
 Guarantees, conditions, glossary and architecture had 15,800 words, and have 6,700. We had kept the conditions whole for fear of losing one. The test that let us cut was whether a user would act differently for knowing a sentence.
 If not, it moved to its mechanism's page: exact thresholds, SQL sessions, the ledger's corner cases, the turns of approvals, and the table of refused slips.
-The lists of tests, small packages and files went to [a map of the code](../docs/protocol/code.md), and the terms that only the rules need to [their own page](../docs/protocol/terms.md).
+The lists of tests, small packages and files went to [a map of the code](../docs/protocol/code.md), and the terms that only the rules need to their own page.
 The column "otherwise" of the guarantees was dropped, because the conditions say the same.
 
 One thing was inconsistent: the glossary called only irreversible effects *held*, and the protocol bufferable ones too. The glossary now follows the protocol.
@@ -75,3 +75,45 @@ A good order, a refused one, two for the last item, and two whose worker was kil
 - **A bug.** A workflow that returned a placeholder committed with the raw `{{sluice:...}}` as its result. That [showed a wider hole](bugs/returned-placeholder.md).
 - **Messages.** A refused commit named its workflow three times: in the log, in the worker's error and in the caller's. Only the caller's does now. `tools check` prints its SQL as a script, after the mistakes.
 - **Not checked.** On four shared cores, `make release` was stopped after 12 minutes, and again after 5, so its wheel was not tried. The manual gives no way to build a release for one platform.
+
+## A third of the manual goes
+
+**The problem.** Each earlier cut had moved corner cases into `docs/protocol`, and each fix had added its own. `docs/` had 96,461 words: 46,631 for users, and 49,830 in the protocol. The aims were 35,000 and 65,000 in all, by `wc -w`.
+
+**The test of a sentence.** A user's page keeps what a user must do, or would act on: a key, a limit, a format, a condition or a step. It says that once. The protocol keeps each numbered rule and its counter-example. The old text is `git show 2746131c:docs/` and the name of the page.
+
+| what went | about | where it is now |
+| --- | --- | --- |
+| the protocol's pages of commands, state, five diagrams, slips and terms, and the list of packages | 6,000 words | `log.proto`, `state.proto` and the packages' comments. The core has the two clocks, and terms are defined where they are used |
+| thresholds and corner cases of drivers, SDKs, nodes, operators' commands and progress | 9,500 | constants, their comments and tests |
+| rules of accounts, approvals and deciders that were stated twice | 2,000 | their numbered rules |
+| conditions that a guide repeats, and the reasons why no runtime could meet them | 2,000 | the guides, and [audits](audits.md) and the bugs' entries |
+| tables of flags, metrics, SDK options and refusals' texts | 2,500 | `--help`, `/metrics`, docstrings and the refusals themselves |
+| the changelog's lists of fixes and features, and the steps from 0.1.0 | 8,300 | [bugs](bugs), and the changelog that comes with 0.2.0 |
+
+Three things were moved and not cut. About 750 words of the comparison are in [peers-on-paper](peers-on-paper.md), the program that plays a model over MCP is [an example](../examples/mcp/README.md) of 300, and the request of a store that decides is in the protocol.
+Some tables whose cells were sentences became lists. `wc` counts a table's bars as words, so a part of that saving is no saving for a reader.
+
+**What failed.** The first pass deleted only whole passages that stood elsewhere too. It brought the protocol to 30,400, but the users' pages only to 41,900, since they had been cut twice before. The rest came from merging rows that gave the same advice, and from sentences that only explained a refusal.
+`durable`, `stages` and `scheduling` were to be one page. Only two were merged, because a test runs each page's blocks as one program. The configuration's reference has 6,300 words, and could not be much shorter without losing keys.
+
+**Checks.** A script listed every word in code font that had left the users' pages, and no configuration key was among them. Nobody has checked that each deleted corner case has a test.
+
+**One meaning for each word.** The five are *guarantees*, and a *promise* is only the mechanism. Units are *reserved*, and only calls are *held*. The driver's script is a *pipeline*. A model gives *responses*, and a *turn* is a go at something shared. Code has *unknown tables*, and not unknown reach. Identifiers, the key `held` and the checker's output keep their old words.
+
+The site lists only the users' pages. A page of the protocol or the journal is still built if one of those links to it, but is in neither the navigation nor the search.
+
+## A reviewer follows the map
+
+A model that had read none of the server's code looked for three guarantees, from [the map](../docs/protocol/code.md) alone. It reads faster than a person, so the files that it opened say more than its time, which was about a minute in all.
+
+| guarantee | files opened | what it found |
+| --- | --- | --- |
+| serializable | 1 | `validate`, the first function of the row's first file |
+| nothing is released early | 1 | the call of `claims.Gate` in `decide`, which the row names |
+| a commit stays | 1, and a search | `applier.go` does not speak of a majority. The package's comment does, so the row now starts there |
+
+It then made `validate` ignore a record that has changed. `go test ./internal/txn -run 'Scripts$'` printed 93 failures, with `lost_update` among them. That took 91 s on two cores, with the build.
+
+**A second reading of the cut** compared the conditions, the guarantees, the operations page and the unreleased upgrade steps with 2746131c. Every step is still there. One condition was nowhere else, and is back: a preview for approval shows no reads or results.
+Left out is how an open HTTP workflow moves to a new token. The steps of older releases were not compared.

@@ -498,3 +498,106 @@ The figures for disks and for one record were measured on [earlier code](earlier
 | homes | none up to 10,000 a second. Beyond that, one for each 7,500, of three machines with 4 cores. At 10,000 a home's thread was 36 to 70% busy, and a slow one could not clear a backlog |
 | gateways | one of 8 cores for each 1,500 a second within that bound, or for each 2,500 with a longer wait. With 20,000 open files, one stops near 4,000 |
 | PostgreSQL | 3,000 workflows a second, [on two databases](#on-two-databases), if no row gets more than about 20 exact overwrites a second. `postgres.toml` did not keep up with 4,500. A database has [one lane](folded-lane.md), so homes and gateways do not raise that. The other rates here are for the stub inventory |
+
+## The page before level 6's last runs
+
+This is what the page said at 2746131c. [level-6-figures.md](level-6-figures.md) has what was measured again.
+Unless stated otherwise, a figure comes from [`sluice bench workloads/FILE`](../docs/bench.md) with a fresh seed, on one 32-core AMD EPYC VM. The run broke no promise, and no workflow failed.
+Lists give every run. Figures marked † are from code before level 6, or from early in it.
+
+### On two databases, at 2746131c
+
+`real-day.toml` submits its workflows, with the inventory and the ledger in two PostgreSQL servers. A round trip between processes takes 1.4 ms. It ran whole, in turn with 0.4.0.
+
+| added wait | 0.4.0 | this version |
+|---|---|---|
+| median | 37,249; 89; 92 | 55, 55, 55 |
+| p99 | 125,827; 2,721; 2,208 | **123, 106, 111** |
+| p99.9 | 148,061; 5,364; 10,578 | 1,197; 657; 732 |
+| p99 of `ship`, the commonest workflow | 43,689; 134; 140 | 76, 74, 76 |
+| CPU for each commit, in gateways and replicas | 5.79, 4.02, 4.06 | 3.13, 3.14, 3.05† |
+
+The host withheld about a core from the first run of 0.4.0, in which 146 workflows failed, and at most 0.4 from the others. **The tail is the queues of the popular rows:** see [where the time goes](where-the-time-goes.md).
+Effects left within 24 ms of their commit at p99.
+
+With [a carrier that may refuse](../docs/services.md#a-database-and-a-call-that-may-refuse), **3,000 orders a second had a p99 of 254, 249 and 257,** and a median of 165 to 181 (`refusing-carrier.toml --for 42s`).
+
+### Beside earlier versions, at 2746131c
+
+`tidewater.toml` runs its workflows directly, against stubs. It ran with `--for 60s`, in turn with 0.3.0. This version is [about 1.4 ms slower](popular-rows-apart.md) than 0.4.0 at the median.
+
+| | 0.3.0 | 0.4.0† |
+|---|---|---|
+| added wait, median | 14.6, 15.5, 14.4 | 15.4, 14.8, 14.8 |
+| p99 | 28, 122, 36 | 36, 88, 29 |
+| CPU for each commit, in gateways and replicas | 2.48, 2.67, 2.38 | 2.70, 2.56, 2.55 |
+| in Go workers | 0.82, 0.88, 0.80 | 0.86, 0.82, 0.81 |
+
+`postgres.toml --for 60s` has its records in one PostgreSQL server. Its median was 25, 24 and 23†, and its p99 48, 48 and 49†.
+
+The first version, with `--claims begin`, [collapses under this load](baseline.md). On `tidewater.toml --scale 0.1 --for 30s` its p99 was 11.2, 12.5 and 13.8 s, against 27, 20 and 18 ms†.
+
+### Under rate limits, at 2746131c
+
+In `throttled.toml` with the rates configured, under 0.01% of requests drew a 429. With `--learn-rates`, 0.26% of the carrier's and 0.36% of the mail service's did. Both drained in about 2 s†.
+
+### Under faults, at 2746131c
+
+Each workload ran whole, and all but `real-faults.toml` on earlier code†. Recovery is the longest time from a fault until commits were back. All rows but that of `real-faults.toml` [may understate it](recovery-figure.md).
+
+| workload | what fails | recovery | added wait, median | p99 |
+|---|---|---|---|---|
+| `failover.toml` | leaders and gateways are killed, paused or cut off | 0.8 s | 16 | 967 |
+| `stalls.toml --durable` | workers are paused and killed | | 22 | 459 |
+| `gray.toml`, at 1,500 a second | leaders and gateways are starved, slow or hidden | 2.7 s | 17 | 1.9 s |
+| `real-faults.toml`, at 1,500 a second | a zone, each database, a gateway and the leader | 3.6 s | 71 | 6.0 s |
+| `disaster.toml` | disks, nodes, workers, and mail for 45 s | 0.8 s, not counting a 4 s stop of all replicas | 20 | 6.9 s |
+
+In `stalls.toml` no workflow was lost, and 0.2% of the model steps that killed workers had finished were paid for again†.
+`disaster.toml` does not [submit](../docs/durable.md) its workflows, so 1,165 were lost with their workers. Its last delayed effect was delivered 54 s after the last workflow ended†.
+
+### Beside its peers, at 2746131c
+
+[`make peers`](../peers/README.md) ran the systems in turn at 750 workflows a second†. The machine was shared, so trust the CPU more than the waits. Sluice has three replicas, and each peer runs a plain saga on one node.
+
+| | CPU for each workflow, workers included | added wait, p99 | lost updates and wrong values |
+|---|---|---|---|
+| Sluice | 4.1, 3.8, 4.4 | 20, 18, 143 | 0 |
+| DBOS | 11.8, 11.3, 12.2 | 241, 51, 93 | about 1,800 a run |
+| Restate | 13.8, 14.6, 13.6 | 97, 244, 93 | about 1,800 a run |
+
+### Sizing, at 2746131c
+
+These estimates are for workflows like those above, and rest mostly on earlier runs†. Check them with `sluice bench` on your own machines.
+
+| for | allow |
+|---|---|
+| a few hundred workflows a second | three machines of 4 cores, each a replica and a gateway |
+| 3,000 a second | three replicas and three gateways, of 8 cores each |
+| PostgreSQL | **6,000 a second** with six gateways, and at most 12,000 with eight. About 20 exact overwrites a second of any row, unless its collection allows chains |
+| a gateway | at least 4 cores, or 8 for each 1,500 a second; 1 GB; 5,000 open files for each 1,000 a second. Have one to spare |
+| a replica | its own machine; 2 GB; a disk that syncs within a millisecond |
+| its disk | 72 bytes for each outcome (19 GB a day at 3,000 a second); 8 GB of log; any backlog and embedded records |
+| submitted workflows | half as much CPU again in gateways and replicas |
+| details in the history | 6 to 12% more CPU there, and 2 kB of each follower's disk for each workflow |
+| a Python worker | a core for each 170 workflows a second, besides your code |
+| one record outside PostgreSQL | 150 exact overwrites a second between machines 1 ms apart, or about two by a model. Bounded adds have no limit of their own |
+| over 10,000 a second, without PostgreSQL | a home of three 4-core machines for each 7,500. Give the orderer three 8-core machines with equally quick threads, and plan on at most 15,000 |
+
+**Past a database's capacity, the excess waits.** Its lane keeps its rate, so a minute at twice the capacity takes about two to commit. Meanwhile a popular row takes only about five exact overwrites a second, and those who need it wait about twice as long as others.
+Submitted workflows [wait in the log](starting-work.md) until the database can take them, and start once.
+
+### Aims that are missed, at 2746131c
+
+| aim | result |
+|---|---|
+| a p99 of 200 between the faults of `real-faults.toml` | 109 in one run on a quiet VM, and 7.5 s† on a crowded one |
+| 0.7 of 0.4.0's CPU | 0.77† |
+| a p99 of 100 in `postgres.toml --scale 1.5` | 12.6 s† |
+| 200 commits a second on `crowded-row.toml`'s row | 184† |
+| a p99 of 25 on stubs | missed in every run |
+| a quarter of the cheapest peer's CPU | a third† |
+| 7,500 a second on one machine | about 6,400† |
+| 30,000 a second, and 16 round trips for a `ship` | neither† |
+| a p99 of 1 s at twice the capacity | 4.3 to 7.2 s† if the replicas are short of CPU |
+| no collapse under feasible traffic | [12 of 418 random workloads](cliffs.md)† had one, eleven because an account ran dry. Keep a scarce budget as a record with a bounded add |

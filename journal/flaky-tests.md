@@ -165,6 +165,12 @@ On a crowded machine, without coverage counters, the slowest of twelve scripts t
 `TestLostCommitsAreNamedAndReplayedInOrderIfTheirReadsHold` failed once on a crowded machine: a resolve answered that its server was an old primary. **By our reading the server was wrong.**
 A resolve waited until any server answered, which the old primary still did, and then checked the timeline once. It now repeats that check until the retry timeout. The failure was not reproduced.
 
+## A draw that met the old primary
+
+`TestNoFailoverGivesAnIDOutAgain` failed once in CI: the promoted standby lacked a committed order. **The test was wrong.** Its service says `accept_lost_commits`, and its old primary goes on taking writes. It began the next workflow as soon as `pg_promote` returned, and a gateway looks only every 250 ms.
+That was repeated in 1 of 8 runs under the race detector, and in 8 of about 12 without it. Each time the old primary had the writes, and Sluice parked them as lost, as the setting promises.
+The test now first waits until the gateways have left the old primary, and then demands what it did. So does `TestADroppedCollectionIsNoLossInADatabaseThatWasOnlyRead`, which had the same race.
+
 ## Two writers on a scripted gateway's socket
 
 `TestAwaitAsksAgainIfItsGatewayHasNoRoomForTheWait` failed once in CI with a data race, and in none of 200 runs alone. **The test was wrong.**
@@ -231,3 +237,38 @@ The shop now answers 503 to such repeats until the test lets it go on. With a pa
 
 `TestOnACluster/older-cancels` failed once in CI, on a crowded host: the MCP caller heard that its call was cancelled, but the charge before it was never refunded. Twenty more runs passed, and so did one in which the cancellation came 500 ms late.
 **The cause is likely, and not shown.** A call that had been handed over was trusted to notice its own cancellation, and one whose answer comes at that moment does not. Whoever reports the cancellation now aborts the attempt in every case. The test is unchanged.
+
+## A call that was still in its back-off
+
+`TestAWriteThatNothingCanProveNamesTheGrantThatItNeeds` failed about once in 25 on a loaded host. **The test was wrong.** Its first call is busy on a lock that no probe can see, so `runWatch` has that call turned away untried for 10 ms, or longer if its goroutine is late. The test counted on its `GRANT` taking longer than that.
+It now repeats the call only while it gets that very answer, and the first real try must be accepted. With 300 ms added to the back-off, the old test failed 3 runs of 3 in the same way, and the new one passed. Without the `GRANT` the new one fails.
+
+## A feed that was late once
+
+`TestKnownLimitAFullOrdererStarvesTheFeedOfAHome` failed once in CI at 31e19c1d. An effect took 3.0 s, where 2.7 were allowed, and a plain query took 570 ms.
+Ten runs by themselves, four of them at 0693ddee, had at most 134 and 101 ms. That suggests a stall of the machine, but the cause has not been found.
+The test compares two waits, so it now runs on the simulated clock, with the same flood and limit. An effect then takes 20 ms. With its fix taken out, it took 14 s in three runs of four. It is built only without the race detector, under which the flood costs 160 s in place of 11.
+
+## A count that met the database's id
+
+`TestPostgreSQL/a_hot_row_loses_no_update` once found two rows in `sluice_progress`. **The test was wrong.** About a second after its first commit a database gets a row for its id, and the test had usually ended by then. It now leaves the id out of its count.
+
+## A clock that took too long to compile
+
+Three cases of `TestClockStep` used up their eight minutes before they had started, at a load of 130. They change Go's package `time`, so the first compiles nearly everything again. CI now does that in a stage of its own. The test is unchanged.
+
+## A wait for exactly two notes
+
+`TestAGatewayLeavesNoKeyOfADumpInAnEmptyDatabase` once waited in vain for two notes, a mark and a primary's. Two sessions that write a note at the same moment both succeed, which is harmless, and the count is then three for ever. **That cause is by reading.** It now waits for both kinds.
+
+## A shutout that failed once
+
+`TestAShutoutRefusesCommitsAndSparesTheEffectsThatWait/unlisted` failed once in CI, and its message was cut from the output. It then passed 480 runs, and 99 under the race detector, far from its limits. **The cause is not known.** CI's summary now quotes each failure.
+
+## A port that another stage took
+
+`TestTheChartsCommandsRunACluster` once found a stopped replica's port in use. **The test was wrong.** It reserved ports only within its own process, and now does so as all other tests do.
+
+## A replay that did not say where it had stopped
+
+`TestNoReplayRepeatsAWriteWhoseRecordWasDropped/the_function_too` twice had a replay fail with "relation does not exist", on a crowded machine. **The driver was wrong.** It closes a lane first, and trusted its memory that the tables exist, though only the other gateway had met their absence. It now looks each time. The test is unchanged, and `TestALaneIsClosedAlthoughItsTablesHaveJustBeenDropped` fails without the fix.

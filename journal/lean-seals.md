@@ -2,7 +2,7 @@
 
 **Conclusion.** They took 61 to 76 µs for a workflow of `real-day`, and now take 22. **The aim of 15 is missed.** So is a quarter for the whole thread, which takes 0.33 to 0.44 of what it did.
 There is no second, quick path. The one path copies less, allocates next to nothing, and keeps no row for what only a lane knows.
-So the scripts, the simulator and the checksums of recorded logs test the code that runs. [The rest of the thread](lean-submissions.md) has its own entry.
+So the scripts, the simulator and the checksums of recorded logs test the code that runs. [The rest of the thread](lean-submissions.md) has its own entry, and so has [a live leader](live-thread.md).
 
 Each build replayed its own log, in turn, on a machine with twice as much work as cores. The first column has timers around seals, verdicts and the seals that those wake. It leaves out decoding, the outbox and the outcome.
 

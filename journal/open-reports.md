@@ -4,23 +4,34 @@
 
 A fix whose entry records no attempt to break it has had none.
 
-## In prepared promises
+## In lanes and crowds
 
-The first was reproduced in the driver, and can give a wrong answer. The others were found by reading.
+| where | what is reported |
+| --- | --- |
+| over 50,000 due timers of one key | By reading, they [delay the other keys' timers](turns.md), since the shelf's index is by name |
+| a lane with many prepared promises | Each pass that cannot fold takes the lane for dozens of round trips, and so do the intents in its batch. On crowded cores, with links of 3 ms, [commits of direct workflows followed a failover](bugs/direct-work-waits-after-a-failover.md) only after up to 18 s, beside other faults |
+| a 17th key that 429s have slowed | Its seal holds up younger seals at its service, since a service has [16 queues of keys](bugs/one-key-delays-the-others.md) |
+| a leader whose machine is filled by leading alone | In a script, each burst after 10 s of calm [moves the lead](outpaced-leader.md). It costs only time |
+| a backlog of a million, without chains | It had not drained after 600 s. Its last 130 s had at most 300 commits a second, probably the queues of its popular rows |
 
-- A row that a promise reads, and that its own statement locks `FOR UPDATE`, is free at the early commit, before the late writes. The case was a `get` of a customer, an `INSERT ... SELECT ... FOR UPDATE` and a late take. The guide recommends such a lock for `own_rows`. To mend it, a promise whose `keepReads` skips a locked row should make its late writes early.
-- The preparation proves no floor, so after a failover between the first pass and it, a server that lacks commits could prepare.
-- If a remaking fails in one of two databases, `done` rolls back the other's prepared writes, though the parked reason says that they may stand.
-- `release_after` can race with a yes, by milliseconds, in a database that is only read. `sluice release` takes the read locks of an apply that is under way.
-- Under steady bookings a marker may nearly always exist, so snapshots and SQL reads may starve.
-- A `SHARE` lock's short `lock_timeout` never cancels autovacuum.
+## In the simulator
+
+`sluice sim --seed 28341633534729` does not settle. A submitted workflow with a hold is repaired after each approval, since its effects have changed. It gives up after four, and is tried again, 117 times. No rule of safety was broken. It was the one failure in 8,000 fresh seeds at 82cef556, and its cause has not been traced.
+
+## In promises
+
+- At 100 bookings a second on 32 quiet cores, the ordinary shop built a backlog in two of three runs. With its agents in four processes it met its aim in three shorter runs, so [the load generator is the likely cause](prepared-promises.md#the-ordinary-shop-on-32-cores).
+- On four overloaded cores and PostgreSQL 18, `admitted/oracle.py --calm` once had reports that did not end within their 10 s. No answer was wrong. It has not been run again.
 
 ## On a host that is short of CPU
 
 | name | what is reported |
 | --- | --- |
-| real-day-collapses, peak-day-collapses | [Such a host](bugs/overfull-database-collapses.md#what-is-not-shown) commits less when it is offered more. The peak day has not been run again |
-| the trials `chaos` and `homes` | At e5696c85, with the seed 904417 on a host that withheld 40% of its CPU, they broke no rule of safety. But they drained only after 236 and 303 s, where the limit is 150, and nothing accounted for 563 and 531 deadlines. Neither has been run since |
+| the trial `rush_failover` | At 0e869fcb, at a load of about 100 and beside other faults, no direct workflow with 5 s [committed in the 32 s after a failover](verdicts.md#the-check-after-level-6s-last-fixes). It had passed three times since [the fixes](bugs/direct-work-waits-after-a-failover.md) |
+| the trials `upgrade`, `single`, `sick` and `power` | At loads of 70 to 235 they broke no rule of safety, but [nothing accounted for 40, 229, 19 and 528 deadlines](verdicts.md#the-check-after-level-6s-last-fixes). `upgrade` then passed at 0e869fcb. `popular_failover`, which [once drained too slowly](verdicts.md#the-check-of-level-6), passed at 6c1ab34e |
+| [crowded-drains-only-by-deadlines](bugs/crowded-drains-only-by-deadlines.md), under a rate | In the trial `rates`, workflows that need more of a service's `rate` than it has wait until their deadlines, most often for their own undos, and are not refused. At 6c1ab34e that was [2,409 of 8,808](verdicts.md#the-check-after-level-6s-last-fixes), while the bank was long sent under two thirds of its limit |
+| real-day-collapses, peak-day-collapses | [Such a host](bugs/overfull-database-collapses.md#what-is-not-shown) commits less when it is offered more. [The peak day](two-databases-apart.md) has since held, but no host as short has been tried again |
+| the trials `chaos` and `homes` | At e5696c85, with the seed 904417 on a host that withheld 40% of its CPU, they broke no rule of safety. But they drained only after 236 and 303 s, where the limit is 150, and nothing accounted for 563 and 531 deadlines. At 0e869fcb `chaos` [drained in 153 s, with 16 such deadlines](verdicts.md#the-check-after-level-6s-last-fixes). `homes` has not been run since |
 | [two-databases-meets-deadlines](bugs/unnamed-rows-convoy.md) | Nothing accounted for 57 deadlines among the 16,752 workflows of the trial `two_databases` |
 | a convoy in the trial `single` | Seen once, with the seed 7 on four crowded cores. Five workflows met their deadlines behind one hot record. Its claimant waited 37 s for a second record, which a younger workflow took between its repairs |
 | result-collector-thrashes, sick-gateway-unexplained-stall | Starved nodes waste work, or stall |
@@ -42,11 +53,8 @@ Models that tested e5696c85 saw these, most of them once, and had no time for a 
 | where | what is reported |
 | --- | --- |
 | [function-reorders-its-writes](bugs/function-reorders-its-writes.md) | In a function with over 32 writes, a constraint can refuse the commit for want of a put that was left out. It is only a refusal before any effect: the whole workflow aborts, and the same writes commit outside a transactional function |
+| `sluice tools sql`, for a role that may not create tables | It prints the right SQL, but exits with 1, and advises running what it prints |
 | [go-schema-is-not-its-json](bugs/go-schema-is-not-its-json.md) | A call with a nil embedded pointer still fails its schema. It is only a refusal before any effect: the function does not run, and the error names the missing members |
-| [a fenced run](chains.md#what-is-left), only with `chains = true` | Go's `Tx.Cancel` and Python's `SystemExit` end it, so a caller learns that much of a value that may abort. A replayed snapshot does not stop a provisional result. Just after a move, only the SDK stops an abort's reason, a snapshot or a pause. None has been reproduced |
-| [a function with a session](../docs/sqlalchemy.md) | A `COMMIT` or `ROLLBACK` that it sends as SQL, against the guide, can leave its call in doubt or make it twice. A deferred trigger on the table of calls could refuse the first |
-| `backup --keep` | It never removes the `.partial-*` folder of a job that was killed |
-| a schedule that was just added | If a backup is taken before the schedule's first due time is logged, which takes about 250 ms, a tick of the lost time is neither parked nor run again after a restore |
 
 [The verdicts](verdicts.md) say which promises have not been tried, and why.
 

@@ -123,3 +123,19 @@ scale 0.15 for 50 s, seeds 1 to 3, with model steps recorded) on **a shared, ove
 | --- | --- | --- | --- | --- | --- | --- |
 | dbos-locked | 264 (225–300) | 28.2 (27.9–28.3) | 9566 (3355–14578) | 43.3 (41.0–53.5) | 0 | 0.1 |
 | restate-locked | 309 (171–312) | 27.3 (26.2–29.8) | 208 (203–27265) | 31.9 (18.3–33.3) | 0 | 0.1 (0.0–0.1) |
+
+## On the main job
+
+The comparison had run direct workflows on stubs, with no recorded model step. It now runs `real-day.toml`: two databases behind the same links, outsiders, and model steps that every system records. `--within` searches for the highest rate.
+
+DBOS writes with `RunAsTransaction`, as its guide says. That holds the revenue row for two more round trips, so `dbos-steps` also runs with plain statements, as Restate does. The best of those should count.
+The checker had to learn that a saga makes its writes at their calls. Without that it blamed DBOS for 1,695 things that a saga is meant to do.
+
+[The search](level-6-figures.md#the-peers) found that Sluice carries three times the best peer's rate. Before it came this check at 90 a second, for 25 s on an overloaded machine.
+
+| | added wait, median and p99, ms | CPU a commit, with the databases | lost updates and wrong final values |
+| --- | --- | --- | --- |
+| Sluice | 41, 76 | 21.8 | 0 |
+| DBOS | 78, 141 | 35.1 | 78 |
+| DBOS with plain statements, on another seed | 49, 79 | 24.8 | 81 |
+| Restate | 82, 136 | 40.2 | 75 |

@@ -105,7 +105,7 @@ We kept that rehearsal, since no probe sees a foreign key or an index's limits. 
 
 **Early writes.** `workloads/extra/shared-orders.toml` overwrites a shared row in each of 100 bookings a second. Two runs of 30 s had a median added wait of 160 and 151 ms, and a p99 of 341 and 1,752.
 
-The oracle's shop has triggers on its stock and two databases. At 15 bookings a second it had a median of 71 ms. **Offered 100 it made about 55, so the aim of a p99 of 300 ms is missed there.**
+The oracle's shop has triggers on its stock and two databases. At 15 bookings a second it had a median of 71 ms. **Offered 100 it made about 55, so the aim of a p99 of 300 ms was missed there.**
 The databases were mostly waiting for the gateway. A table with triggers takes a round trip for each step of both passes, which is the likely limit. With three such shops on the same cores, 15 a second was already too much.
 
 **Other programs,** beside a guarded table of 180 partitions. Each is the median of eleven.
@@ -119,11 +119,27 @@ The databases were mostly waiting for the gateway. A table with triggers takes a
 
 Checking, installing and checking again took 0.9 s. A bulk update at REPEATABLE READ [costs what it does without Sluice](bugs/bulk-write-at-repeatable-read.md).
 
+## The ordinary shop on 32 cores
+
+These are runs of `admitted/oracle.py --control --rate 100` on a quiet host, after [the later changes](promises-in-the-line.md#the-ordinary-shop). The aim is a p99 of 300 ms. None had a violation.
+
+| commit | the agents | seconds | median and p99, ms |
+| --- | --- | --- | --- |
+| a7d45e59 | share one Python interpreter with the carrier | 60 | 97 and 1,112; 1,969 and 9,510; 4,065 and 8,471 |
+| d85b63b7 | have four processes | 40 | **82 and 261; 95 and 299; 85 and 265** |
+| the same, with `concurrency = 64` and `connections = 32` | have four processes | 40 | 81 and 256 |
+
+**The aim is met with the default settings, and with no slack.** Wider limits gained nothing that one run can show, so they do not bind at this rate.
+
+The likely cause of the miss is the load generator. Its one interpreter needed 5 to 8 ms for a booking, and it also ran the carrier and the clock, so its own queue counted as added wait.
+That is not proved, since two other things changed as well. The runs were shorter, and the search for locked parents, which a quarter of these bookings make, lost most of its round trips.
+One interpreter has not been run at the later commit. Nor has a higher rate, or a run that shows whether a backlog drains at 100 a second.
+
 ## What the tests found
 
 `admitted/oracle.py` compares both databases with the carrier's list, beside other programs, twelve kills, two crashes and two failovers. It found no violation on PostgreSQL 15 or 18, in 129 and 157 bookings.
 
-**It is a weak judge of mutants** at that size. Each of the ten new ones in `lab/mutants/promises.go` fails a Go test, though two of those tests had to be sharpened first.
+**It was a weak judge of mutants** at that size, [and has been sharpened since](promises-in-the-line.md#the-oracle). Each of the ten new ones in `lab/mutants/promises.go` fails a Go test, though two of those tests had to be sharpened first.
 
 | break | the oracle |
 | --- | --- |
@@ -139,7 +155,7 @@ An older script showed that [a booked check starved behind read locks](bugs/book
 A model that had not written it read the code, and tried four things on real servers. All four failed, and are fixed: [a failover between the early commit and the lane's](bugs/early-writes-commit-on-an-old-primary.md), [two releases that took too much](bugs/release-after-takes-too-much.md), and [a replay behind read locks](bugs/replay-waits-for-ended-read-locks.md).
 Each was something done to a prepared transaction beside the lane, and so without the lane's proofs.
 
-A second round found that a promise which read an inheritance parent with SQL, and wrote its child, waited for itself. It now locks each table alone. It also found that a read row which the promise's own statement locks `FOR UPDATE` is free as early as one that it writes. That is not fixed, and is among the conditions.
+A second round found that a promise which read an inheritance parent with SQL, and wrote its child, waited for itself. It now locks each table alone. It also found that a read row which the promise's own statement locks `FOR UPDATE` is free as early as one that it writes. [That is fixed too](bugs/read-row-is-free-before-late-writes.md).
 
 These held on real servers: a statement that sets its role, a deferred trigger that writes a row which was read, and a driver that starts beside an open promise.
 These held by reading alone: two services or two collections that share rows are refused, a replay makes one intent at a time, a restore reuses no promise's number, and a receipt is looked for after the list.
@@ -154,6 +170,4 @@ A participant that has yet to commit keeps the read locks, since the log holds t
 ## What is left
 
 - A call cannot quote an id that a statement has returned.
-- A row that the promise has read, and also written or locked for an update, is free once its database has committed. So is a table that it has read with SQL and written, if a second database is like that too.
-- A program above READ COMMITTED that waits for a read lock goes on with its older snapshot. The guard used to refuse it.
 - A committed statement that deletes a pinned row, or needs held units, no longer has a queue, and can wait for as long as promises keep coming.

@@ -107,7 +107,7 @@ A sealed purchase now names its key, and is admitted by that key's rate.
 | go by the slowest key of the service, which needs no new field | one paused key, with a probe every 8 s, would limit all buyers to two owed purchases on such holds |
 | count the owed purchases of each key | homes would have to report keys, and the orderer keep a row for each |
 
-**The cost.** A slowed key's seal still counts other keys' purchases as its backlog. Seals take turns, so younger ones of any key wait behind it meanwhile.
+**The cost.** A slowed key's seal still counted other keys' purchases as its backlog, and younger seals of any key waited behind it. So the second option was [built after all](bugs/one-key-delays-the-others.md).
 
 ## Short quotas left a low rate low for minutes
 

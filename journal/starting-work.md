@@ -100,7 +100,7 @@ Calls that were sent in the outage's first `timeout` keep their slots. That is 5
 | **companies that shrink** | chosen. It needs one small number in the row, and bounds the rounds whatever the number of pauses |
 
 `extra/carrier-out.toml` ran once, at 360 a second on four cores of a very crowded host. None failed, and waits were normal 21 s after the outage. But the shapes that do not use the carrier had a p99 of 6 to 7 s, **against an aim of 300 ms.**
-That was not traced. All of the bench's shapes share one name, so they may have waited behind the others when those came back.
+They [waited behind the others](steady-start.md#after-an-outage) when those came back.
 
 ## The attempt to break it
 
@@ -114,4 +114,5 @@ These ran once each, on four cores of a very crowded host, and the checker found
 | a surge to 1,500 a second, two kills of the leader, two losses of every lease and a gateway's kill | none of 14,779 failed, and the longest added wait was 38 s |
 | `extra/ledger-dead.toml` at 240 a second | none of 17,817 failed. But **nothing committed for the 20 s of the outage,** not even the shapes that do not use the ledger. It was not traced. The likely cause is a joint intent in doubt, which nobody may pass (I42) |
 
-One weakness was read, and not run. A loss that is a time-out puts a suspect in a company of one. So thousands that time out together, each for a second loss, still run one at a time on each worker.
+One weakness was read, and a test then showed it. A time-out put a suspect in a company of one, so thousands that timed out together ran one at a time on each worker.
+Now only the last attempt before parking runs alone, which still saves the neighbours of a workflow that blocks its worker. And a time-out is not counted while a window limits.

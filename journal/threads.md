@@ -71,3 +71,18 @@ A gateway now starts them itself, adds threads at 90% busy, and gives one up if 
 | `ship`'s p99, ms | 373, 504, 246 | 348, 317, 249 |
 
 This is the lab's gain, and not the SDK's. Allow for it when comparing the workers' CPU with that of an earlier commit.
+
+## Generous while the machine is idle
+
+On separate machines a gateway used 2 of its 8 cores, and yet kept its threads 75 to 90% busy, so each task queued. The saving bought nothing there.
+In a real day on such machines, every gateway, worker and stub counted its load 2.2 times in alternate spells of 10 s, all at once. These are the medians of the spells' seconds, from one run:
+
+| | added wait, median | p99 | seconds |
+| --- | --- | --- | --- |
+| fitted | 78 ms | 185 ms | 19 |
+| **generous** | **70** | **155** | 24 |
+
+A run that was generous throughout cost the gateways 2.12 ms a commit, against 1.96 in the alternating one, so about 15% more than fitted. The lab's processes have an unknown share of the gain.
+At first a process was generous while over half of its machine was idle (437cdafb). That also held on one machine of 32 cores with the whole real day on it.
+There the runtime then took 3.05 to 3.14 ms a commit, against 2.70 to 2.86 earlier, for about 2 ms of the median. Other changes lie between those figures too.
+So it is now generous only while other processes use under a quarter of its machine, since only they gain by the saving. Giving only the lane's gateway more threads was not tried.

@@ -2,6 +2,114 @@
 
 Models that had not written the code tried these on real processes. B, R and D are [the outside check's promises](../internal/lab/outside/promises.md). N numbers the further promises that a model listed from the documents of ae0300e5.
 
+## The check after level 6's last fixes
+
+A model that wrote none of the runtime ran each trial once, with fresh seeds and the default time of faults, on four cores a trial. Other tests shared those cores, and the load of the 32 was 70 to 235.
+**No rule of safety was broken: nothing was lost, doubled, early or unserializable. Seven of the 21 runs failed on limits of time.** None was run again on a quiet machine.
+**82cef556 came afterwards, and was not checked.** It takes the schema `sluice_state` out of the PostgreSQL driver. "Met" is as [below](#the-check-of-level-6), and a deadline is one that no fault or rate accounts for.
+
+| at | seed | trial | workflows | faults | met | missed |
+| --- | --- | --- | --- | --- | --- | --- |
+| 0e869fcb | 390230 | `rush` | 40,456 | 30 | 18, 5, 21, 21, 19 | |
+| 0e869fcb | 390230 | `rush_failover` | 32,746 | 24 | 16, 11, 16, 21, 23 | a probe after one of two failovers |
+| 0e869fcb | 390230 | `rush_unchained` | 34,750 | 27 | 22, none, 16, 24, 24 | |
+| 0e869fcb | 390230 | `upgrade`, from 30ebb663 | 26,041 | 26 | | |
+| 0e869fcb | 390230 | `shipments_failover` | | 43 | | |
+| 0e869fcb | 390230 | `shipments_lost_prepared` | | 41 | | |
+| 0e869fcb | 390230 | `lost_commits` | 9,998 | 24 | | |
+| 0e869fcb | 390230 | `holds` | 17,279 | 49 | | |
+| 0e869fcb | 390230 | `chaos` | 53,386 | 51 | | 16 deadlines; a drain of 153 s, where the limit is 150 |
+| 0e869fcb | 390230 | `single`, judged without its forgeries | 56,792 | 16 | | 229 deadlines |
+| 6c1ab34e | 596070 | `rush` | 34,157 | 27 | 14, 9, 13, 15, 25 | |
+| 6c1ab34e | 596070 | `holds` | 17,511 | 51 | | |
+| 6c1ab34e | 596070 | `shipments_two` | | 45 | | |
+| 6c1ab34e | 41346 | `rush_failover` | 32,382 | 26 | 23, 9, 22, 23, 20 | |
+| 6c1ab34e | 41346 | `rates` | 8,808 | 33 | | 1,220 deadlines; 2,409 workflows ended at one, where 5% may |
+| 6c1ab34e | 41346 | `sick` | 15,508 | 32 | | 19 deadlines |
+| 6c1ab34e | 979739 | `upgrade` | 29,678 | 24 | | 40 deadlines |
+| 6c1ab34e | 979739 | `shipments_prepared` | | 40 | | |
+| 6c1ab34e | 979739 | `popular_failover` | 6,647 | 38 | | |
+| 6c1ab34e | 100076 | `lost_commits` | 11,003 | 22 | | |
+| 6c1ab34e | 100076 | `power`, with 7 real power losses | 64,404 | 10 | | 528 deadlines |
+
+- **The probe.** No direct workflow with 5 s committed in the 32 s after a promotion. Other workflows' mail went again after about 17 s. Meanwhile a gateway was cut off and later paused, a replica was wiped, and a tide of submissions came. So [the fixes](bugs/direct-work-waits-after-a-failover.md) have not ended this.
+- **`chaos`.** At the limit one workflow was open, and had waited 63 s for an approval. It then committed. The others had drained in 141 s.
+- **`rates`.** The bank allows 55 requests a second. It was sent 26 to 36 for the first 160 s, and 50 only after 240 s. So the learned rate, which recovers slowly, may be a cause. That was not traced further.
+- **`upgrade`, `sick` and `power`.** When the faults ended, over 1,000 attempts were open. Most of the listed waits were for `item`, `docs` and `registers`. The deadlines of `single` were not traced.
+- **Three of the misses are older than these fixes.** The server of 2746131c, with the same seeds at a load of 60 to 120, left 1,105 deadlines in `rates`, which also drained too late, 108 in `sick` and 406 in `power`. One run each cannot say which server is better.
+
+| promises | verdict |
+| --- | --- |
+| B1 to B3, B5, B6, B9 to B14, R2, R3, and the documents' promises of safety that these trials reach | no rule was broken. Many have further rules in trials that were not run |
+| D13b, D14q, D14r, D14s, D38d, D44e | held in the rushes at 0e869fcb |
+| B7, B15, B16, D51 | no rule of `single` for them was broken at 0e869fcb |
+| D1, D27a | no rule for them was broken, at 6c1ab34e only |
+| those that rest on deadlines, on a drain or on a commit after a failover, such as B8, R1, D11 and D14d | no wrong answer, but broken for the limits of time above |
+| D11e, D13c, D27b, D38e, which are new | no rule checks them. `rates`, `holds`, `sick` and the rushes may reach their code. The probe above is what D38e should help |
+| D48a and D63, which are new; D52a; B4 | not tried |
+
+**Not run:** all other trials, among them `homes`, which was stopped as it began, `two_databases`, `failover`, `recovery`, `survivor`, `backups`, `rush_one`, the probes and the cases.
+`rates`, `sick` and `power` were not run at 0e869fcb, although the queues of a rate's keys and the leader's handover changed in between. Nor were the simulator's fresh seeds or the drills of `sluice bench` a part of this check.
+
+## The check of level 6
+
+A model that wrote none of the runtime ran these on four cores of a machine whose load was mostly 30 to 120. **No rule of safety was broken on real processes. Some limits of time were missed,** and only the upgrade was run again on a quieter machine.
+[The trial `rush`](rush.md) is new. "Met" counts the faults that struck while a line, a chain, a prepared promise, a late promise and a backlog were there.
+
+| at | trial | workflows | faults | met | missed |
+| --- | --- | --- | --- | --- | --- |
+| ac9f3a4c | `rush` | 84,168 | 32 | 20, 13, 20, 25, 25 | |
+| ac9f3a4c | `rush_failover` | 48,195 | 31 | 22, 10, 11, 20, 26 | a probe after a failover |
+| ac9f3a4c | `rush_one` | 80,953 | 34 | 31, 20, 1, 8, 19 | |
+| 0ed22e4e | `rush_failover` | 45,134 | 38 | 26, 10, 17, 31, 35 | |
+| 0ed22e4e | `rush_unchained` | 60,690 | 39 | 22, none, 13, 23, 33 | |
+| 0ed22e4e | `upgrade`, from 30ebb663 | 40,350 | 24 | | 224 deadlines |
+| b3b77934 | `rush_failover` | 47,354 | 27 | 16, 10, 8, 20, 18 | |
+| f3d98efb | `rush_failover` | 42,387 | 27 | 14, 9, 24, 22, 23 | |
+| f3d98efb | `rush_one` | 80,209 | 33 | 27, 16, 15, 19, 19 | |
+| f3d98efb | `promised_two`, `shipments_lost` | | 54 | | |
+| d2f2b0be | `rush_failover` | 24,206 | 25 | 14, 10, 19, 24, 24 | |
+| d2f2b0be | `shipments_prepared`, `shipments_lost_prepared` | | 87 | | |
+| 1fa244b4 | `rush` | 23,299 | 27 | 18, 9, 18, 23, 25 | |
+| 1fa244b4 | `rush_failover` | 25,998 | 24 | 15, 6, 10, 11, 18 | a probe after a failover |
+| 1fa244b4 | `rush_one` | 60,439 | 23 | 11, 10, 11, 11, 14 | |
+| 1fa244b4 | `shipments_prepared` | | 41 | | |
+| 1fa244b4 | `popular_failover` | 6,893 | 24 | | a probe after a failover; a drain of 172 s, where the limit is 150 |
+| 1fa244b4 | `upgrade` | 51,464 | 18 | | 1,480 deadlines; a drain of 200 s |
+| 96d6f808 | `rush_failover` | 34,827 | 28 | 16, 9, 22, 22, 22 | |
+| 96d6f808 | `rush_unchained` | 32,997 | 26 | 16, none, 14, 19, 20 | |
+| 96d6f808 | `upgrade`, at a load of 8 to 17 | 25,228 | 28 | | |
+
+The probe is a direct workflow with 5 s to commit, and is tried for 30 s. In both rushes thousands of others committed meanwhile, and other faults overlapped. Beside a backlog and with no fault, eight such probes took 0.5 to over 5 s.
+The upgrade's deadlines at 1fa244b4 began while some nodes were old, and while gateways refused 10,000 workflows for want of CPU. The quieter run had no deadline, but it also had another seed and later code.
+
+`sluice bench` found no violation in these, at a scale of 0.07 or 0.1. A workflow *fails* there when its patience ends.
+
+| at | drill | workflows | failed |
+| --- | --- | --- | --- |
+| 0693ddee | `real-faults` and `postgres-faults`, with `--chains` | 22,627 and 17,966 | none |
+| b3b77934 | `real-day`, upgraded from 30ebb663; `stalls --durable` | 21,136 and 25,386 | none |
+| b3b77934 | `failover`, `disaster` and `gray`, beside a rush | 25,576, 31,133 and 17,789 | 6,351, 323 and 845 |
+| d2f2b0be | the same three, at a load of over 100 | 36,064, 44,810 and 25,856 | 28, 2,486 and none |
+
+**The simulator** played 25,000 fresh seeds, and not the 100,000 that were wanted. Only 1,000 were at 1fa244b4 and 1,000 at 96d6f808, and those passed. Three failed: [a gateway's panic](bugs/gap-in-a-run-crashes-a-gateway.md), which is fixed; [a mistake of the simulator's](bugs.md#a-simulated-carrier-refused-a-purchase-where-nothing-may-fail); and 20962533893502, which did not settle.
+In that one another program changes, ten times a second, a row from which an approved effect follows. [The conditions](../docs/conditions.md#a-repeated-request) allow that.
+
+| promises | verdict at 1fa244b4 and 96d6f808 |
+| --- | --- |
+| B1, B2, B6, B9 to B12, B14, R2, R3, D2 to D5, D7, D8, D14, D14a, D14i, D14k, D14p, D15, D17, D18, D31, D38 | held in the rushes, for records of PostgreSQL, keyed HTTP calls and the Go SDK |
+| D13b, D14q, D14r, D14s, D38d, D44e, which are new; D25a for one database | held in the rushes |
+| D14t, which is new | held for a listed synchronous standby that is killed or promoted. One that is asynchronous, behind or unlisted was not tried |
+| D14e, D14j | held in the shipments: the first at d2f2b0be, and the second at 1fa244b4 |
+| B8, R1, D11, D14d, D25, D29, D54 | no wrong answer, but the outside check calls each broken at 1fa244b4, for the limits of time above |
+| D52a, which is new | not tried |
+| all others | not tried again, except as `upgrade` and `popular_failover` reach them. Their verdicts are below |
+
+**Not tried,** for lack of time and cores: the outside check's other trials, which take 12 cores for an hour and a half; chains in Python and TypeScript under faults; a power loss in a rush;
+a restore of Sluice, a release or an operator's word between a promise's two applies; decimals, drawn ids and connection limits; PostgreSQL 18; and B4.
+
+## Earlier verdicts
+
 Of 405 promises, 68 were broken, 317 held and 20 are not tried. A verdict is of the commit beside it. "Held" says only that this trial found no violation, and [a bug's script](bugs) may still break that promise.
 
 | promise | verdict | at | how it was tried |
@@ -411,3 +519,10 @@ Of 405 promises, 68 were broken, 317 held and 20 are not tried. A verdict is of 
 | N260 | held | e5696c85 | In part: make outside with one trial printed a verdict for each promise and exited with 0; no violation was provoked |
 | N261 | not tried |  | It needs an idle host of 32 cores |
 | N262 | not tried |  | It needs an idle host of 32 cores |
+
+## After the last fix
+
+The same rules ran once more on the code of 82cef556, with the seed 388753 and a minute of faults in each trial, on 24 otherwise idle cores. Whoever made the last fixes started this run.
+`rush`, `rush_failover`, `lost_commits`, `shipments_lost_prepared` and `survivor` all passed: 88,508 workflows, 71 faults and no violation. No other trial ran on that commit.
+
+Of 8,000 fresh seeds there, [one did not settle](open-reports.md#in-the-simulator). Another 10,000 had passed some fixes earlier. The 100,000 that were planned have not been run, and nor has an hour of the real day.

@@ -86,3 +86,28 @@ The host kept the cores waiting for 2, 2 and 7 s in these runs, and for 654, 9 a
 1. **The third run missed 200 ms.** Half of its slowest 1% were `ship-hot`, which waits while a repair of `rebalance-hot` asks its model again. In the others most were `ship-split`.
 2. **The commit is twice its limit, and is still most of the median.** It is round trips, so [separate machines](two-databases-apart.md) make it longer, and the popular row's turn with it.
 3. **The leader's thread takes three times as long live as in a replay,** mostly for [cold caches](lean-submissions.md). That should shrink as entries grow, but 12,000 a second needs under 60 µs, and nothing has shown that.
+
+## After the work for long links, at 031d2d3b
+
+The same command, three times in turn with 0.4.0, with chains off. No run of this build had a violation or a failed workflow.
+
+| added wait | the limit | median | p99 | mean in the slowest 1% |
+| --- | --- | --- | --- | --- |
+| start | 5 | 7.1, 7.1, 7.1 | 13, 13, 13 | 8, 7, 8 |
+| the first run's calls | 11 | 17, 17, 17 | 30, 30, 31 | 20, 22, 21 |
+| repairs, with their queues | 0 | 0, 0, 0 | 41, 38, 38 | 168, 116, 107 |
+| the last seal's commit | 15 | 30, 30, 30 | 55, 51, 53 | 293, 125, 179 |
+| **all** | **31, and about 60 at p99** | **55, 55, 55** | **123, 106, 111** | |
+| all, in 0.4.0 | | 37,249; 89; 92 | 125,827; 2,721; 2,208 | |
+
+| | this build | 0.4.0 |
+| --- | --- | --- |
+| seconds for which the host kept the cores waiting | 25, 7, 66 | 235, 7, 15 |
+| `ship-split`'s p99, ms | 168, 145, 144 | 145,698; 4,973; 9,753 |
+| `ship-hot`'s p99 | 1,270; 691; 820 | 44,362; 1,756; 2,225 |
+| the longest wait | 3,926; 2,634; 1,544 | unbounded; 9,524; 17,697 |
+| the runtime's CPU for a commit, ms | **3.13, 3.14, 3.05** | 5.79, 4.02, 4.06 |
+| the leader's thread, µs | 150, 149, 151 | |
+
+1. **The p99 held in all three runs, but the CPU rose to 0.77 of 0.4.0's, where the aim is 0.7.** The likely causes are [more threads](threads.md#generous-while-the-machine-is-idle) and the followers' slices. The rule for threads was narrowed afterwards, and that has not been timed.
+2. At this rate the leader's thread takes 150 µs a workflow, and at 12,000 about 72. So its cost at a light load says little about its ceiling.

@@ -2,7 +2,8 @@
  *
  * Two relays may each prepare it and apply it, and either may be paused anywhere for any time. Beside them run a sweep, a program that
  * locks the account and closes it unless the order and the take are both there, and a migration that queues for a table of the read and
- * of the take. With -DRELEASE an operator may also roll the prepared transactions back. promise.pml has what keeps the take possible. */
+ * of the take. With -DRELEASE an operator may also roll the prepared transactions back. promise.pml has what keeps the take possible.
+ * With -DWRITES_ACCOUNT the early write changes the account too, so it has the only lock on that, and the take has an apply of its own, which goes first. */
 #include "common.h"
 
 mtype:mutant = {
@@ -16,10 +17,15 @@ mtype:mutant = {
   RELAY_ROLLS_BACK,  /* A relay whose verdict comes too late rolls back what is prepared. */
   SWEEP_ALL,         /* The sweep does not ask the log. */
   READS_STAY,        /* A read lock stays though its early write is gone. */
+  LATE_GOES_LAST,    /* The early write commits first though it has the only lock. */
   LATE_ALONE         /* The take is made though the early write is gone. */
 };
 bit I53_AllOrNothing = 1, I53_Once = 1, I53_ReadHolds = 1, I53_NothingStaysLocked = 1, I54_OpenIsPrepared = 1;
 
+#ifndef WRITES_ACCOUNT
+#define WRITES_ACCOUNT 0
+#endif
+#define lateFirst (WRITES_ACCOUNT && !mutant(LATE_GOES_LAST))
 #ifndef RELEASE
 #define RELEASE 0
 #endif
@@ -38,7 +44,7 @@ inline prepare(ready, mayFail) {
   if
   :: atomic { writes || committed -> ready = 1 }
   :: atomic { !writes && !committed && !open -> ready = 0 }
-  :: atomic { !writes && !committed && open && !queued -> reads = !mutant(NO_READ_LOCK) }
+  :: atomic { !writes && !committed && open && !queued -> reads = (!mutant(NO_READ_LOCK) && !WRITES_ACCOUNT) }
      if
      :: atomic { ready = (open && !writes && !committed && !(floor && !mutant(NO_FLOOR))); when(ready) writes = 1 done }
      :: atomic { mayFail -> ready = 0 }
@@ -66,7 +72,7 @@ end:
 }
 
 /* This relay is paused with its apply in hand. The lane turns it away, but a COMMIT PREPARED needs no grant. */
-proctype pausedApplier() { end: stage == APPLYING; atomic { commit() } }
+proctype pausedApplier() { end: stage == APPLYING && (taken || !lateFirst); atomic { commit() } }
 
 proctype remaker() {
   bit ready;
@@ -86,7 +92,10 @@ proctype applier() {
   bit ready;
 end:
   do
-  :: atomic { stage == APPLYING -> ready = (writes || committed || mutant(LATE_ALONE));
+  :: atomic { stage == APPLYING && lateFirst && !taken && !writes -> stage = REMAKING }
+  :: atomic { stage == APPLYING && lateFirst && !taken && writes ->
+       if :: queued && !mutant(NO_BREAKER) -> queued = 0 :: !queued -> require(I53_ReadHolds, open); taken = 1 fi }
+  :: atomic { stage == APPLYING && (taken || !lateFirst) -> ready = (writes || committed || mutant(LATE_ALONE));
        commit(); when(mutant(READS_END_FIRST)) reads = 0 done }
 endBusy:
      if
@@ -106,7 +115,7 @@ end:
   od
 }
 
-proctype closer() { end: atomic { !reads -> when(!taken) open = 0 done } }
+proctype closer() { end: atomic { !reads && !(WRITES_ACCOUNT && writes) -> when(!taken || orders == 0) open = 0 done } }
 
 proctype migration() { queued = 1; end: atomic { !reads && !writes || !queued -> queued = 0 } }
 
@@ -116,5 +125,5 @@ init {
   atomic { run preparer(); run preparer(); run carrier(); run applier(); run pausedApplier(); run remaker(); run sweep(); run closer(); run migration(); run operator() }
   timeout;
   require(I53_NothingStaysLocked, ended && !writes && !reads || stage == BROKEN && released);
-  require(I53_AllOrNothing, orders == taken && taken == booked || stage == BROKEN && !taken)
+  require(I53_AllOrNothing, orders == taken && taken == booked || stage == BROKEN && (!taken || lateFirst))
 }

@@ -11,19 +11,23 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"time"
 
 	"sluice/internal/lab/bench"
 	"sluice/peers/saga"
 )
 
-var systemNames = []string{"sluice", "dbos", "restate", "dbos-locked", "restate-locked"}
+var systemNames = []string{"sluice", "dbos", "dbos-steps", "restate", "dbos-locked", "restate-locked"}
 
-func parseSystem(name string) (engine string, locked bool) { return strings.CutSuffix(name, "-locked") }
+func parseSystem(name string) (engine string, _ saga.Options) {
+	engine, variant, _ := strings.Cut(name, "-")
+	return engine, saga.Options{Locked: variant == "locked", Transactions: variant != "steps"}
+}
 
 // comparison is a number of rounds, in each of which every system gets the same arrivals.
 type comparison struct {
 	bench.Setup
-	recordModel          bool
+	within               time.Duration
 	repeats              int
 	systems              []string
 	out, sluice, modules string
@@ -45,9 +49,6 @@ func (c comparison) validate() error {
 	if w.Duration() <= w.Warmup {
 		return fmt.Errorf("--for must be longer than the workload's warm-up of %v", w.Warmup)
 	}
-	if len(w.Databases())+len(w.Outsiders) > 0 {
-		return errors.New("the peers cannot run a workload with PostgreSQL or outsiders")
-	}
 	return saga.Supports(w)
 }
 
@@ -64,17 +65,33 @@ func (c comparison) run(ctx context.Context, out, progress io.Writer) error {
 		for _, system := range c.systems {
 			t := trial{comparison: c, system: system, dir: filepath.Join(root, fmt.Sprint(system, "-", round+1))}
 			t.Seed += uint64(round)
-			fmt.Fprintf(progress, "round %d, seed %d, %s: ", round+1, t.Seed, system)
-			r, err := t.measure(ctx)
-			if err != nil {
-				return fmt.Errorf("%w\nthe run's files are in %s", err, t.dir)
+			measure := func(ctx context.Context, t trial) (result, error) {
+				fmt.Fprintf(progress, "round %d, seed %d, %s at scale %.3f: ", round+1, t.Seed, system, t.Scale)
+				r, err := t.measure(ctx)
+				if err != nil {
+					return r, fmt.Errorf("%w\nthe run's files are in %s", err, t.dir)
+				}
+				fmt.Fprintln(progress, r)
+				return r, nil
 			}
-			fmt.Fprintln(progress, r)
+			var r result
+			if c.within > 0 {
+				r, err = t.search(ctx, measure)
+			} else {
+				r, err = measure(ctx, t)
+			}
+			if err != nil {
+				return err
+			}
 			results[system] = append(results[system], r)
 		}
 	}
-	fmt.Fprintf(out, "\n%s at scale %v for %v, on %d cores: the median of %d (and the range)\n\n",
-		filepath.Base(c.File), c.Scale, c.For, runtime.NumCPU(), c.repeats)
+	size := fmt.Sprint("scale ", c.Scale)
+	if c.within > 0 {
+		size = fmt.Sprint("the highest rate with a p99 within ", c.within, ",")
+	}
+	fmt.Fprintf(out, "\n%s at %s for %v, on %d cores: the median of %d (and the range)\n\n",
+		filepath.Base(c.File), size, c.For, runtime.NumCPU(), c.repeats)
 	printTable(out, c.systems, results)
 	if c.out == "" {
 		return os.RemoveAll(root)

@@ -58,23 +58,21 @@ func compareCommand() *cobra.Command {
 		},
 	}
 	cmd.CompletionOptions.DisableDefaultCmd = true
-	setupFlags(cmd, &c.Setup, &c.recordModel)
+	setupFlags(cmd, &c.Setup)
 	flags := cmd.Flags()
 	flags.IntVar(&c.repeats, "repeats", 1, "how often to run each system; they take turns, and each round has the next seed")
-	flags.StringSliceVar(&c.systems, "systems", systemNames, "which to run")
+	flags.DurationVar(&c.within, "within", 0, "search, from --scale, for each system's highest rate with a p99 added wait within this")
+	flags.StringSliceVar(&c.systems, "systems", systemNames[:4], "which to run")
 	flags.StringVar(&c.out, "out", "", "keep each run's history, logs and report in this `directory`")
 	flags.StringVar(&c.sluice, "sluice", "bin/sluice", "the sluice `executable`")
 	flags.StringVar(&c.modules, "node-modules", "peers/node_modules", "the `directory` that Restate is installed in")
 	return cmd
 }
 
-func setupFlags(cmd *cobra.Command, setup *bench.Setup, recordModel *bool) {
+func setupFlags(cmd *cobra.Command, setup *bench.Setup) {
 	flags := cmd.Flags()
-	flags.StringVar(&setup.File, "workload", "workloads/tidewater.toml", "the workload `file`")
+	flags.StringVar(&setup.File, "workload", "workloads/real-day.toml", "the workload `file`")
 	flags.Float64Var(&setup.Scale, "scale", 0.1, "multiplies every rate")
 	flags.DurationVar(&setup.For, "for", 50*time.Second, "cuts the load short, unless it is 0")
 	flags.Uint64Var(&setup.Seed, "seed", 0, "the seed of the first round (default: a new one)")
-	// It shows the peers as they are often used. It is off because they would then do more work than Sluice does. Turn it on to repeat
-	// the earlier comparison. Its cost alone was not measured. See journal/peers.md.
-	flags.BoolVar(recordModel, "record-model", false, "the peers record model steps, which Sluice does not: they then do more work")
 }

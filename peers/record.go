@@ -4,16 +4,18 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"strconv"
 	"time"
 
 	"sluice/internal/lab/bench"
 	"sluice/internal/lab/cluster"
 	"sluice/internal/lab/history"
+	"sluice/internal/lab/outsider"
+	"sluice/internal/lab/workload"
 	"sluice/peers/daemon"
 	"sluice/peers/dbosapp"
 	"sluice/peers/restateapp"
@@ -21,7 +23,7 @@ import (
 
 // recordPeer runs the load on a fresh server and fresh stubs, and leaves its history
 // in the directory as `sluice bench` would.
-func (t trial) recordPeer(ctx context.Context) error {
+func (t trial) recordPeer(ctx context.Context) (err error) {
 	w, content, err := t.Load()
 	if err != nil {
 		return err
@@ -31,7 +33,8 @@ func (t trial) recordPeer(ctx context.Context) error {
 		return err
 	}
 	defer group.Close()
-	stubs, err := bench.StartStubs(ctx, group, t.Setup, t.dir)
+	shop, err := t.openShop(ctx, group, w)
+	defer func() { err = errors.Join(err, shop.close()) }()
 	if err != nil {
 		return err
 	}
@@ -40,16 +43,16 @@ func (t trial) recordPeer(ctx context.Context) error {
 		return err
 	}
 	manifest := history.Manifest{Workload: w.Name, Seed: t.Seed, Scale: t.Scale, For: t.For, Cores: runtime.NumCPU()}
-	if err := t.play(ctx, stubs, addr, &manifest); err != nil {
+	if err := t.play(ctx, w, shop, addr, &manifest); err != nil {
 		return err
 	}
-	return errors.Join(finishStubs(ctx, stubs), history.WriteWorkload(t.dir, content), history.WriteManifest(t.dir, manifest))
+	return errors.Join(shop.writeLogs(ctx, w, t.dir), history.WriteWorkload(t.dir, content), history.WriteManifest(t.dir, manifest))
 }
 
 func (t trial) logs() string { return filepath.Join(t.dir, "logs") }
 
 // play samples the CPU when the load starts, and when the last workflow has ended.
-func (t trial) play(ctx context.Context, stubs bench.Stubs, addr string, manifest *history.Manifest) error {
+func (t trial) play(ctx context.Context, w *workload.Workload, shop *shop, addr string, manifest *history.Manifest) error {
 	cmd, err := t.serverCommand(addr)
 	if err != nil {
 		return err
@@ -68,21 +71,24 @@ func (t trial) play(ctx context.Context, stubs bench.Stubs, addr string, manifes
 		return err
 	}
 	defer group.Close()
-	worker := group.Add("worker", cluster.Worker, t.workerArguments(stubs, addr)...)
+	worker := group.Add("worker", cluster.Worker, t.workerArguments(shop.urls, addr)...)
 	if err := worker.Start(); err != nil {
 		return err
 	}
 	if manifest.Start, err = t.awaitStart(ctx); err != nil {
 		return err
 	}
-	first, firstErr := sample(server, worker)
+	first, firstErr := sample(server, worker, shop)
+	outsidersErr := outsider.Run(ctx, outsider.Options{
+		Workload: w, Seed: t.Seed, Start: time.UnixMicro(int64(manifest.Start)), Stubs: shop.stubs, Databases: shop.hosts, Dir: t.dir,
+	})
 	select {
 	case <-worker.Exited():
 	case <-ctx.Done():
 	}
-	last, lastErr := sample(server, worker)
+	last, lastErr := sample(server, worker, shop)
 	manifest.Samples = []history.Sample{first, last}
-	return cmp.Or(context.Cause(ctx), firstErr, lastErr)
+	return cmp.Or(context.Cause(ctx), firstErr, outsidersErr, lastErr)
 }
 
 func (t trial) serverCommand(addr string) (*exec.Cmd, error) {
@@ -95,10 +101,10 @@ func (t trial) serverCommand(addr string) (*exec.Cmd, error) {
 	return dbosapp.Server(t.disks(), addr)
 }
 
-func (t trial) workerArguments(stubs bench.Stubs, addr string) []string {
-	args := []string{"worker", "--workload", t.File, "--system", t.system, "--server", addr, fmt.Sprint("--record-model=", t.recordModel)}
-	for name, url := range stubs {
-		args = append(args, "--stubs", name+"="+url)
+func (t trial) workerArguments(urls map[string]string, addr string) []string {
+	args := []string{"worker", "--workload", t.File, "--system", t.system, "--server", addr}
+	for name, url := range urls {
+		args = append(args, "--services", strconv.Quote(name+"="+url))
 	}
 	return append(args, t.flags()...)
 }
@@ -116,9 +122,9 @@ func (t trial) awaitStart(ctx context.Context) (history.Time, error) {
 	}
 }
 
-func sample(server *daemon.Daemon, worker *cluster.Process) (history.Sample, error) {
+func sample(server *daemon.Daemon, worker *cluster.Process, shop *shop) (history.Sample, error) {
 	cpu, err := server.CPU()
-	return history.Sample{At: history.Now(), RuntimeCPU: cpu, WorkersCPU: worker.Usage().CPU}, err
+	return history.Sample{At: history.Now(), RuntimeCPU: cpu, WorkersCPU: worker.Usage().CPU, Processes: shop.sample()}, err
 }
 
 // finishStubs lets late requests take effect, and then has the stubs complete their logs.

@@ -19,8 +19,8 @@ import (
 // result is one trial's figures. Every system's come from its history by the same code.
 type result struct {
 	*figures.Report
-	offered, held    float64 // arrivals and commits a second, from the warm-up to the end of the load
-	servers, workers float64 // ms of CPU per commit
+	offered, held               float64 // arrivals and commits a second, from the warm-up to the end of the load
+	servers, workers, databases float64 // ms of CPU per commit
 }
 
 func (t trial) read() (result, error) {
@@ -33,7 +33,7 @@ func (t trial) read() (result, error) {
 		return result{}, err
 	}
 	defer h.Close()
-	r := result{Report: figures.Compute(h, w, audit.Check(h, w, audit.HotRecord(w, t.Seed)))}
+	r := result{Report: figures.Compute(h, w, audit.Check(h, w, audit.HotRecord(w, t.Seed), t.system != "sluice"))}
 	r.setRates(int(w.Warmup/time.Second), int(w.Duration()/time.Second))
 	r.setCost(h.Manifest.Samples)
 	return r, r.WriteJSON(filepath.Join(t.dir, "report.json"))
@@ -55,6 +55,18 @@ func (r *result) setCost(samples []history.Sample) {
 	first, last := samples[0], samples[len(samples)-1]
 	perCommit := func(cpu time.Duration) float64 { return cpu.Seconds() * 1000 / float64(r.Verdict.Committed) }
 	r.servers, r.workers = perCommit(last.RuntimeCPU-first.RuntimeCPU), perCommit(last.WorkersCPU-first.WorkersCPU)
+	r.databases = perCommit(databasesCPU(last) - databasesCPU(first))
+}
+
+const databaseRole = "database"
+
+func databasesCPU(sample history.Sample) (cpu time.Duration) {
+	for _, p := range sample.Processes {
+		if p.Role == databaseRole {
+			cpu += p.CPU
+		}
+	}
+	return cpu
 }
 
 func (r result) count(kind check.Kind) float64 { return float64(r.Verdict.Counts[kind]) }
@@ -69,7 +81,7 @@ var columns = []struct {
 	{"failed %", "%.1f", func(r result) float64 { return 100 * float64(r.Workflows.Failed) / float64(r.Workflows.Arrived) }},
 	{"p50 wait ms", "%.0f", func(r result) float64 { return float64(r.AddedWait.P50) }},
 	{"p99 wait ms", "%.0f", func(r result) float64 { return float64(r.AddedWait.P99) }},
-	{"CPU ms/commit", "%.1f", func(r result) float64 { return r.servers + r.workers }},
+	{"CPU ms/commit", "%.1f", func(r result) float64 { return r.servers + r.workers + r.databases }},
 	{"violations", "%.0f", func(r result) float64 { return float64(r.Violations) }},
 	{"hot commits/s", "%.1f", func(r result) float64 { return r.BusiestRecord.CommitsPerSecond }},
 }
@@ -80,8 +92,8 @@ func (r result) String() string {
 		fmt.Fprintf(&b, "%s %s, ", number(c.format, c.of(r)), c.name)
 	}
 	lost, final := r.count(audit.LostUpdate), r.count(check.FinalState)
-	fmt.Fprintf(&b, "\n    CPU: %.1f servers, %.1f workers; violations: %.0f lost updates, %.0f final values, %.0f others; failures: %v",
-		r.servers, r.workers, lost, final, float64(r.Violations)-lost-final, r.Failures)
+	fmt.Fprintf(&b, "\n    CPU: %.1f servers, %.1f workers, %.1f databases; violations: %.0f lost updates, %.0f final values, %.0f others; failures: %v",
+		r.servers, r.workers, r.databases, lost, final, float64(r.Violations)-lost-final, r.Failures)
 	return strings.Replace(b.String(), ", \n", "\n", 1)
 }
 

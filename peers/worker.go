@@ -23,9 +23,8 @@ const startFile = "start"
 // workerOptions describes a peer's worker process.
 type workerOptions struct {
 	bench.Setup
-	recordModel         bool
 	system, server, dir string
-	stubs               map[string]string
+	services            map[string]string
 }
 
 func workerCommand() *cobra.Command {
@@ -34,11 +33,11 @@ func workerCommand() *cobra.Command {
 		Use: "worker", Hidden: true, Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return o.work(cmd.Context()) },
 	}
-	setupFlags(cmd, &o.Setup, &o.recordModel)
+	setupFlags(cmd, &o.Setup)
 	cmd.Flags().StringVar(&o.system, "system", "", "which peer")
 	cmd.Flags().StringVar(&o.server, "server", "", "the address of its server")
 	cmd.Flags().StringVar(&o.dir, "out", "", "the run directory")
-	cmd.Flags().StringToStringVar(&o.stubs, "stubs", nil, "each stub's URL")
+	cmd.Flags().StringToStringVar(&o.services, "services", nil, "each service's URL")
 	return cmd
 }
 
@@ -52,8 +51,11 @@ func (o workerOptions) work(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	engine, locked := parseSystem(o.system)
-	worker := saga.NewWorker(w, o.Seed, o.stubs, log, saga.Options{Locked: locked, RecordModel: o.recordModel})
+	engine, options := parseSystem(o.system)
+	worker, err := saga.NewWorker(ctx, w, o.Seed, o.services, log, options)
+	if err != nil {
+		return err
+	}
 	connect := dbosapp.Connect
 	if engine == "restate" {
 		connect = restateapp.Connect

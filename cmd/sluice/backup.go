@@ -38,12 +38,12 @@ func backupCommand() *cobra.Command {
 			return err
 		})
 	cmd.Long = cmd.Short + ".\nEach HOST:PORT is one of the orderer's replicas, and they are tried in turn. The directory gets a file for each group."
-	cmd.Flags().UintVar(&keep, "keep", 0, "make a dated backup inside the directory PATH, and then delete all but so many of those")
+	cmd.Flags().UintVar(&keep, "keep", 0, "make a dated backup inside the directory PATH, and then delete all but so many of those, and what killed jobs have left")
 	return cmd
 }
 
 func backUp(ctx context.Context, address string, secure *tls.Config, path string) error {
-	partial, err := os.MkdirTemp(filepath.Dir(path), ".partial-")
+	partial, err := os.MkdirTemp(filepath.Dir(path), partialPrefix)
 	if err != nil {
 		return err
 	}
@@ -58,6 +58,34 @@ func backUp(ctx context.Context, address string, secure *tls.Config, path string
 // datedBackup is the layout of a name that --keep gives.
 const datedBackup = "sluice-20060102T150405.000Z"
 
+const partialPrefix = ".partial-"
+
+// abandonedAfter is how long nothing must have been written to a partial backup before it is taken for that of a killed job.
+const abandonedAfter = time.Hour
+
+// removeAbandoned first renames each such folder. So a job that was only paused fails, and cannot publish a part of its files.
+func removeAbandoned(folder string, entries []os.DirEntry) (err error) {
+	for _, entry := range entries {
+		path := filepath.Join(folder, entry.Name())
+		if !strings.HasPrefix(entry.Name(), partialPrefix) || !isAbandoned(path) {
+			continue
+		}
+		if taken := path + "x"; os.Rename(path, taken) == nil { // or else another job has it
+			err = errors.Join(err, os.RemoveAll(taken))
+		}
+	}
+	return err
+}
+
+func isAbandoned(partial string) bool {
+	return filepath.Walk(partial, func(_ string, file fs.FileInfo, err error) error {
+		if err == nil && time.Since(file.ModTime()) < abandonedAfter {
+			return fs.ErrExist
+		}
+		return err
+	}) == nil
+}
+
 // pruneBackups deletes only dated backups that are older than the latest, so a clock that has gone back cannot cost that one.
 func pruneBackups(latest string, keep uint) error {
 	if keep == 0 {
@@ -65,6 +93,7 @@ func pruneBackups(latest string, keep uint) error {
 	}
 	folder, name := filepath.Split(latest)
 	entries, err := os.ReadDir(filepath.Clean(folder))
+	err = errors.Join(err, removeAbandoned(folder, entries))
 	older := slices.DeleteFunc(entries, func(entry os.DirEntry) bool {
 		_, err := time.Parse(datedBackup, entry.Name())
 		return err != nil || entry.Name() >= name

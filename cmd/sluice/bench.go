@@ -52,6 +52,7 @@ func benchCommand() *cobra.Command {
 	flags.DurationSliceVar(&rtts, "rtt", nil,
 		"add this round trip to every link (default: as the file says); with several `durations`, run once with each and count round trips")
 	databaseDelayFlag(cmd, &options)
+	cmd.Flags().BoolVar(&options.Jitter, "jitter", false, "with a round trip, make the links as uneven as those between crowded hosts: 25 ms at p99")
 	reportFlags(cmd, &options)
 	flags.StringVar(&options.Out, "out", "", "keep the run's files in this `directory`")
 	flags.IntVar(&options.Gateways, "gateways", 0, "how many gateways to start (default: by the rate, and at least 2)")

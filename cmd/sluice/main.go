@@ -32,7 +32,7 @@ func main() {
 
 	heap.Prepare()
 	root := rootCommand()
-	root.PersistentPreRun = func(cmd *cobra.Command, _ []string) { fitThreads(cmd) }
+	root.PersistentPreRun = func(cmd *cobra.Command, _ []string) { tuneRuntime(cmd) }
 
 	if err := root.ExecuteContext(ctx); err != nil {
 		fmt.Fprintln(os.Stderr, "sluice:", err)
@@ -67,11 +67,12 @@ func addGroup(root *cobra.Command, title string, commands ...*cobra.Command) {
 	root.AddCommand(commands...)
 }
 
-// fitThreads is for a gateway, which waits only for the network, and likewise for a bench's workers and stubs.
+// tuneRuntime is for a gateway, which waits only for the network, and likewise for a bench's workers and stubs.
 // Those keep two threads, since their queueing counts as added wait.
-func fitThreads(cmd *cobra.Command) {
+func tuneRuntime(cmd *cobra.Command) {
 	switch name := cmd.Name(); {
 	case name == "serve" && !cmd.Flags().Changed("id"):
+		heap.AllowAmpleGarbage()
 		go threads.Fit(cmd.Context(), 1)
 	case name == "worker" || name == "stub":
 		go threads.Fit(cmd.Context(), 2)

@@ -21,6 +21,7 @@ func releaseCommand() *cobra.Command {
 
 The workflows stay open, and other workflows still wait for their rows. Other programs no longer do.
 If a call is then accepted, its writes are made again. The workflow is parked if they no longer fit.
+Once its writes are being made, its read locks are spared.
 That is not so of a workflow that a restore of Sluice has ended, so resolve those first.`
 	cmd.Flags().DurationVar(&minAge, "older-than", time.Minute, "release only those that were prepared at least this long ago")
 	return cmd
@@ -38,13 +39,16 @@ func release(cmd *cobra.Command, file string, minAge time.Duration) error {
 	defer closeAll()
 	var failures []error
 	for _, service := range c.Databases() {
-		released, err := databases[service.Name].(*pgdriver.Driver).ReleasePromises(cmd.Context(), minAge)
+		released, spared, err := databases[service.Name].(*pgdriver.Driver).ReleasePromises(cmd.Context(), minAge)
 		for _, t := range released {
 			fmt.Fprintf(cmd.OutOrStdout(), "service %s: released '%s' after %v\n", service.Name, t.Name, t.Age.Round(time.Second))
 		}
+		for _, p := range spared {
+			fmt.Fprintf(cmd.OutOrStdout(), "service %s: spared promise %d, whose call was accepted and whose writes need its read locks; see `sluice why`\n", service.Name, p.ID)
+		}
 		if err != nil {
 			failures = append(failures, fmt.Errorf("service %s: %w", service.Name, err))
-		} else if len(released) == 0 {
+		} else if len(released)+len(spared) == 0 {
 			fmt.Fprintf(cmd.OutOrStdout(), "service %s has no promise that was prepared %v ago\n", service.Name, minAge)
 		}
 	}

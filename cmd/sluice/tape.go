@@ -13,7 +13,7 @@ import (
 
 func tapeCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "tape", Short: "Time the replicas' applying thread on a recording of a live cluster"}
-	cmd.AddCommand(recordTapeCommand(), playTapeCommand())
+	cmd.AddCommand(recordTapeCommand(), scaleTapeCommand(), offerTapeCommand(), playTapeCommand())
 	return cmd
 }
 
@@ -40,6 +40,40 @@ func recordTapeCommand() *cobra.Command {
 
 func databaseDelayFlag(cmd *cobra.Command, options *bench.Options) {
 	cmd.Flags().DurationVar(&options.DatabaseDelay, "database-delay", 0, "delay every answer of PostgreSQL by this much, which fills a lane")
+}
+
+func scaleTapeCommand() *cobra.Command {
+	var load tape.Load
+	cmd := &cobra.Command{
+		Use:   "scale TAPE NEW",
+		Short: "Make a tape of any rate from the seals in one of real-day.toml, on a simulated clock",
+		Args:  cobra.ExactArgs(2),
+		RunE:  func(_ *cobra.Command, args []string) error { return tape.Scale(args[0], args[1], load) },
+	}
+	loadFlags(cmd, &load)
+	return cmd
+}
+
+func offerTapeCommand() *cobra.Command {
+	var load tape.Load
+	cmd := &cobra.Command{
+		Use:   "offer TAPE HOST:PORT...",
+		Short: "Give the load of scale to the live replicas of a new cluster, which has no gateway, and print how busy they are",
+		Args:  cobra.MinimumNArgs(2),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			return tape.Offer(cmd.Context(), args[0], args[1:], load, cmd.OutOrStdout())
+		},
+	}
+	loadFlags(cmd, &load)
+	return cmd
+}
+
+func loadFlags(cmd *cobra.Command, load *tape.Load) {
+	flags := cmd.Flags()
+	flags.IntVar(&load.Rate, "rate", 12_000, "submissions a second")
+	flags.DurationVar(&load.For, "for", 30*time.Second, "how long the load lasts")
+	flags.IntVar(&load.LaneRate, "lane-rate", 40_000, "the verdicts a second that the databases can give")
+	flags.IntVar(&load.Backlog, "backlog", 0, "submit so many more in the first second")
 }
 
 func playTapeCommand() *cobra.Command {

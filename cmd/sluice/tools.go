@@ -19,7 +19,7 @@ import (
 func toolsCommand() *cobra.Command {
 	cmd := adminCommand("tools", "List the tools that workflows may call; or import or check a configuration", 0,
 		func(ctx context.Context, o *admin.Operator, _ []string) error { return o.Tools(ctx) })
-	cmd.AddCommand(importCommand(), checkToolsCommand())
+	cmd.AddCommand(importCommand(), checkToolsCommand(), toolsSQLCommand())
 	return cmd
 }
 

@@ -47,4 +47,4 @@ def bars(plot: str, titles: dict[int, str], ours: str) -> None:
     figure.savefig(HERE / f"{plot}.svg", metadata={"Date": None, "Creator": None})
 
 
-bars("peers", {1: "CPU for each workflow, ms", 2: "added wait at p99, ms"}, ours="Sluice")
+bars("peers", {1: "workflows a second", 2: "CPU for each workflow, ms"}, ours="Sluice")

@@ -1,4 +1,4 @@
-"""A MkDocs hook that brings into the site whatever its pages link to outside docs/.
+"""A MkDocs hook that brings into the site whatever its pages link to outside the manual, without listing it.
 
 The pages are written to be read in the repository, so they link to the journal and to source files by relative paths.
 The repository has no address to send those links to, so each target becomes a page under repository/.
@@ -28,7 +28,7 @@ def target(source: Path, path: str) -> Path:
 
 
 def is_page(source: Path) -> bool:
-    return source.parent in {DOCS, DOCS / "protocol"}
+    return source.parent == DOCS
 
 
 def address(source: Path) -> str:
@@ -51,7 +51,7 @@ def content(source: Path) -> str | bytes:
 
 def on_files(files, config):
     sources.clear()
-    waiting = [*filter(is_page, DOCS.rglob("*.md"))]
+    waiting = [*DOCS.glob("*.md")]
     while waiting:
         source = waiting.pop()
         if address(source) in sources:
@@ -72,8 +72,8 @@ def on_page_markdown(markdown, page, **_):
     source = sources[page.file.src_uri]
     if source.suffix != ".md":
         return markdown
-    if source.parent.name == "journal":
-        page.meta["search"] = {"boost": 0.2}  # history ranks below what is true now
+    if not is_page(source):
+        page.meta["search"] = {"exclude": True}  # the protocol and the journal are not for users
 
     def rewrite(link):
         if not link["path"]:

@@ -68,6 +68,7 @@ func (t *Tool) bind(arguments string) (_ *Call, err error) {
 	if err != nil {
 		return nil, fmt.Errorf("the arguments are not a JSON object: %w", err)
 	}
+	compact = t.op.unquoteDecimals(compact)
 	if string(compact) != arguments {
 		arguments = string(compact)
 	}

@@ -73,6 +73,7 @@ type Service struct {
 	Driver            string // one of the constants below
 	// Contract is the digest of a hosted function's declaration. Only workers that declare the same may run it.
 	Contract uint64
+	added    map[string]Argument // see added.go
 	// Decides says that a workflow which uses its records commits only if the service accepts it.
 	Decides bool
 	// HasLane says that it decides on its bufferable calls and its reads too, all in one order. Only PostgreSQL does.
@@ -224,8 +225,9 @@ type Tool struct {
 	Searches *Records
 	// ScansDocuments is true for the statement behind a search, whose table only Sluice writes.
 	ScansDocuments bool
-	// Unlisted says that it came with a collection of documents. It is for code, and no model is shown it.
+	// Unlisted says that it came with a collection of documents, or is a draw. It is for code, and no model is shown it.
 	Unlisted bool
+	IsDraw   bool // see draw.go
 	// Hold is a reversible opaque tool that runs at the call, with the same arguments.
 	Hold *Tool
 	// Lifetime is how long the service keeps a reversible tool's effect, or 0 for ever.
@@ -371,7 +373,7 @@ func (t *Tool) Describe() *api.Tool {
 		Tier:          t.Tier.String(),
 		SchemaJson:    t.schema.source,
 		Blind:         t.Blind(),
-		Held:          t.Held(),
+		Held:          t.Held() && !t.Draws(),
 		NeedsApproval: t.Approval > 0,
 		Repeat:        t.Repeat || t.overwrites(),
 		Snapshot:      t.Isolation == Snapshot,

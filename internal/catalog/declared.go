@@ -35,6 +35,7 @@ type Declared struct {
 	service  map[string]any // of its hosted service, if workers run it
 	contract map[string]any // all that two workers must agree on, whatever their language
 	result   resultSchema
+	added    []string // see added.go
 }
 
 // Describe returns what a declaration adds. Its Table is empty if the declaration is of no known kind.
@@ -75,7 +76,7 @@ func (d Declared) Unversioned() string { return versionSuffix.ReplaceAllString(d
 
 func describeTool(t *api.ToolDeclaration) Declared {
 	d := identifyTool(t)
-	d.result = resultSchema(t.GetResultSchemaJson())
+	d.result, d.added = resultSchema(t.GetResultSchemaJson()), t.GetAddedArguments()
 	d.service = map[string]any{
 		"dedupe":             string(DedupeNone),
 		"remembers_refusals": t.GetRemembersRefusals(),
@@ -134,7 +135,7 @@ func (d Declared) Service() string {
 }
 
 // Contract is a digest of all that two workers must agree on.
-func (d Declared) Contract() uint64 { return digest(asJSON(d.contract)) }
+func (d Declared) Contract() uint64 { return digest(asJSON(d.contractWithout(d.added))) }
 
 // Difference says how d differs from an earlier declaration of the same name. It is "" if they have one contract.
 func (d Declared) Difference(earlier Declared) string {
@@ -207,6 +208,7 @@ func parseHosted(d Declared, t *table) *Service {
 	contract := d.Contract()
 	service := &Service{
 		Name: d.Service(), Driver: DriverWorker, function: d.Function, optional: optionalArgumentsOf(d.contract["schema"]),
+		added:  d.arguments(func(name string) bool { return slices.Contains(d.added, name) }),
 		result: d.result, Contract: contract, Definition: contract, terms: contract,
 		Concurrency: 1_000_000, MaxBacklog: 5_000_000, MaxAnswer: MaxHostedAnswer,
 		RetryTimeout: 30 * time.Second, RetryFor: 30 * time.Minute, ClockError: time.Second,
@@ -252,7 +254,9 @@ func MergeDeclarations(present, own []*api.Declaration, describe bool) Merge {
 			continue
 		}
 		earlier := Describe(present[i])
-		if difference := cmp.Or(d.Difference(earlier), d.result.difference(earlier.result)); difference != "" {
+		if len(d.added) > len(earlier.added) { // it comes from Beside
+			m.noteFunction(declaration)
+		} else if difference := cmp.Or(d.Difference(earlier), d.result.difference(earlier.result)); difference != "" {
 			m.Differences = append(m.Differences, d.Path()+": "+difference)
 			m.noteFunction(declaration)
 			if earlier.Service() != "" {
@@ -275,6 +279,7 @@ func reworded(stored, own *api.ToolDeclaration, describe bool) *api.Declaration 
 	next := wire.Copy(stored)
 	if describe {
 		next = wire.Copy(own)
+		next.AddedArguments = stored.AddedArguments
 	}
 	next.UndoLeavesTrace = cmp.Or(next.UndoLeavesTrace, stored.UndoLeavesTrace, own.UndoLeavesTrace)
 	next.ResultSchemaJson = cmp.Or(next.ResultSchemaJson, stored.ResultSchemaJson, own.ResultSchemaJson)

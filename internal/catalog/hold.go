@@ -65,6 +65,9 @@ func (t *Tool) shareResourcesWithHold(tools []*Tool) {
 // touches, it touches what the call does. Otherwise A could hold a seat, B be refused that seat,
 // A abort, and B commit on a refusal that no serial order gives.
 func (c *Call) BindHold() (*Call, *api.Error) {
+	if c.Tool.Draws() {
+		return c.Tool.Hold.Bind("")
+	}
 	hold, err := c.Tool.Hold.Bind(string(c.Arguments))
 	if err == nil && !hold.Tool.declaresResources {
 		hold.Resources = c.Resources

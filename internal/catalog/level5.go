@@ -28,13 +28,17 @@ func (c *Catalog) findKeysOfLevel6(file *table) {
 		if tool := c.Tools[name]; tool.Decides && tool.Hold != nil {
 			c.noteKeyOf(6, t.field("decides"))
 		}
-		if t.has("approval_above") {
-			c.noteKeyOf(6, t.field("approval_above"))
+		for _, key := range []string{"approval_above", "draws"} {
+			if t.has(key) {
+				c.noteKeyOf(6, t.field(key))
+			}
 		}
 	})
 	file.each("records", func(_ string, t *table) {
-		if t.has("chains") {
-			c.noteKeyOf(6, t.field("chains"))
+		for _, key := range []string{"chains", "scale"} {
+			if t.has(key) {
+				c.noteKeyOf(6, t.field(key))
+			}
 		}
 	})
 }

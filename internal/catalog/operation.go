@@ -3,13 +3,13 @@ package catalog
 import (
 	"fmt"
 	"math"
-	"strconv"
 	"strings"
 
 	"github.com/tidwall/gjson"
 
 	"sluice/internal/catalog/template"
 	"sluice/internal/transport/wire"
+	"sluice/internal/txn/record"
 )
 
 // maxNumber bounds amounts and bounds to what every JSON reader holds exactly.
@@ -21,6 +21,7 @@ type operation struct {
 	kind             wire.Op_Kind
 	key              *template.Text
 	field            string
+	scale            uint32 // of that field: see decimal.go
 	value            string // the argument that a put stores
 	amount, min, max *number
 	fee              *number // what an account's service takes with an entry, on top of its amount
@@ -34,7 +35,8 @@ type operation struct {
 // number is an argument's name, or else a constant.
 type number struct {
 	argument string
-	constant int64
+	constant int64 // in units
+	scale    uint32
 }
 
 func parseOperation(t *table, tool *Tool) *operation {
@@ -47,13 +49,16 @@ func parseOperation(t *table, tool *Tool) *operation {
 		kind: wire.Op_Kind(wire.Op_Kind_value[strings.ToUpper(t.choice("op", "get", kinds...))]),
 		key:  parseResource(t, "key", t.text("key", "x"), tool),
 	}
+	if field, _ := t.values["field"].(string); tool.Records.Table != nil {
+		op.scale = tool.Records.Table.Scales[field]
+	}
 	switch op.kind {
 	case wire.Op_PUT:
 		t.require("value")
 		op.value = parseArgument(t, "value", tool)
 	case wire.Op_ADD:
 		t.require("amount")
-		op.amount, op.negate = parseNumber(t, "amount", tool), t.flag("negate")
+		op.amount, op.negate = op.parseNumber(t, "amount", tool), t.flag("negate")
 		op.parseBounds(t, tool)
 		if tool.Records.Account {
 			op.checkEntry(t, tool)
@@ -96,7 +101,7 @@ func (o *operation) parseCeiling(t *table, tool *Tool) {
 	case math.Inf(1):
 		t.read["max"] = true
 	default:
-		o.max = parseNumber(t, "max", tool)
+		o.max = o.parseNumber(t, "max", tool)
 	}
 }
 
@@ -108,7 +113,7 @@ func (t *Tool) HasFee() bool {
 // parseFee has no default. An undeclared fee looks like another program's committed entry, so a
 // workflow could commit on a balance that includes the fee of an entry that is then undone.
 func (o *operation) parseFee(t *table, tool *Tool) {
-	o.fee = parseNumber(t, "fee", tool)
+	o.fee = o.parseNumber(t, "fee", tool)
 	if o.fee == nil || o.fee.constant < 0 {
 		t.failf("fee", "must say what the service takes with each entry, on top of its amount: "+
 			"0, a larger integer, or an argument's name")
@@ -116,13 +121,16 @@ func (o *operation) parseFee(t *table, tool *Tool) {
 }
 
 func (o *operation) parseBounds(t *table, tool *Tool) {
-	o.min = parseNumber(t, "min", tool)
+	o.min = o.parseNumber(t, "min", tool)
 	if !tool.Records.Account {
-		o.max, o.field = parseNumber(t, "max", tool), t.text("field", "")
+		o.max, o.field = o.parseNumber(t, "max", tool), t.text("field", "")
 	}
 }
 
-func parseNumber(t *table, key string, tool *Tool) *number {
+func (o *operation) parseNumber(t *table, key string, tool *Tool) *number {
+	if o.scale > 0 {
+		return parseDecimal(t, key, tool, o.scale)
+	}
 	if _, named := t.values[key].(string); named {
 		return &number{argument: parseArgument(t, key, tool)}
 	}
@@ -146,7 +154,7 @@ func (o *operation) bind(values *template.Values) (key string, op *wire.Op, err 
 	if key, err = o.key.Path(values, nil); err != nil {
 		return "", nil, err
 	}
-	op = &wire.Op{Kind: o.kind, Field: o.field}
+	op = &wire.Op{Kind: o.kind, Field: o.field, Scale: o.scale}
 	if op.Min, err = o.min.bind(values.Arguments); err != nil {
 		return "", nil, err
 	}
@@ -212,11 +220,13 @@ func (n *number) bind(arguments []byte) (*int64, error) {
 	case n.argument == "":
 		return new(n.constant), nil
 	}
-	value, err := strconv.ParseInt(gjson.GetBytes(arguments, n.argument).Raw, 10, 64)
-	if err != nil || value < -maxNumber || value > maxNumber {
-		return nil, fmt.Errorf("argument %q must be an integer from %d to %d, with no fraction or exponent", n.argument, -maxNumber, maxNumber)
+	switch value, ok := record.ParseUnits(gjson.GetBytes(arguments, n.argument).Raw, n.scale); {
+	case ok && -maxNumber <= value && value <= maxNumber:
+		return new(value), nil
+	case n.scale > 0:
+		return nil, fmt.Errorf("argument %q must be a number with at most %d decimal places, within ±%s", n.argument, n.scale, record.FormatUnits(maxNumber, n.scale))
 	}
-	return &value, nil
+	return nil, fmt.Errorf("argument %q must be an integer from %d to %d, with no fraction or exponent", n.argument, -maxNumber, maxNumber)
 }
 
 // CountedField returns the field that a check or an add works on, and "" for any other tool.

@@ -36,6 +36,7 @@ type Postgres struct {
 type SQLTable struct {
 	Name         []string // with its schema first, if it has one
 	Key, Columns []string
+	Scales       map[string]uint32 // of those columns that hold decimals
 }
 
 // Statement is one SQL statement. Its text is never a template, so no argument can become SQL.
@@ -72,6 +73,7 @@ func parseSQLTable(t *table) *SQLTable {
 		Key:     parseColumns(t, "key_columns"),
 		Columns: parseColumns(t, "columns"),
 	}
+	s.Scales = parseScales(t, s.Columns)
 	all := slices.Concat(s.Key, s.Columns)
 	if slices.Sort(all); len(slices.Compact(all)) < len(s.Key)+len(s.Columns) {
 		t.failf("columns", "must name each column once, and none of key_columns")

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"cmp"
+	"math"
 	"regexp"
 	"slices"
 
@@ -53,7 +54,7 @@ func (o *operation) leastLeft(arguments *schema) int64 {
 	least := float64(-maxNumber)
 	for _, keyword := range []string{"minimum", "exclusiveMinimum"} {
 		if bound := gjson.Get(arguments.source, "properties").Get(o.min.argument).Get(keyword); bound.Type == gjson.Number {
-			least = max(least, min(0, bound.Num))
+			least = max(least, min(0, math.Floor(bound.Num*math.Pow10(int(o.scale)))))
 		}
 	}
 	return int64(least)

@@ -40,7 +40,7 @@ func (t *Tool) Shortcut() *api.Shortcut {
 
 // takesHeadroom reports whether a tool is a buffered add whose answer depends only on its amount and its record's value.
 func (t *Tool) takesHeadroom() bool {
-	if t.Records == nil || t.op.kind != wire.Op_ADD || t.Tier != Bufferable || t.Decider() != "" && !t.InLane() {
+	if t.Records == nil || t.op.kind != wire.Op_ADD || t.op.scale > 0 || t.Tier != Bufferable || t.Decider() != "" && !t.InLane() {
 		return false
 	}
 	constant := func(n *number) bool { return n == nil || n.argument == "" }

@@ -145,7 +145,10 @@ func (g *Gateway) HeartbeatBatch(ctx context.Context, heartbeats []*api.Heartbea
 	}
 	sent := g.Clock.Now()
 	heartbeatBatch.Errors = g.Relay.TakeErrors(sent)
-	heartbeatBatch.SilentDatabases = g.Runner.SilentDatabases()
+	heartbeatBatch.Trips = g.Relay.TakeTrips(sent)
+	heartbeatBatch.SilentDatabases = append(g.Runner.SilentDatabases(), g.Relay.TakeUnproved()...)
+	heartbeatBatch.FullDatabases = g.Relay.TakeFullDatabases()
+	g.Relay.MakeRoom(heartbeatBatch.FullDatabases) // which needs no leader
 	return g.LeaderClient.Start(ctx, &wire.Command{Body: &wire.Command_HeartbeatBatch{HeartbeatBatch: heartbeatBatch}}, func(reply *wire.Reply, err error) {
 		if err == nil {
 			g.Relay.HearTime(sent, reply.WallMs)
@@ -165,6 +168,7 @@ func (g *Gateway) pulsed(heartbeatBatch *wire.HeartbeatBatch, reply *wire.Reply,
 		g.Relay.HearPromotions(reply.Promotions)
 		g.Relay.HearLastStatements(reply.LastStatements)
 		g.Relay.HearFloors(reply.Floors)
+		g.Relay.MakeRoom(reply.FullDatabases)
 		g.digest.Store(reply.Digest)
 		g.WantsCallers.Store(reply.WantsCallers)
 	}

@@ -78,6 +78,12 @@ func (g *Gateway) Declare(ctx context.Context, r *api.Register, owner, by string
 		if err != nil {
 			return err
 		}
+		// Only a worker that has just started tries to replace a contract that it could share, so an argument that nobody has any more goes.
+		if (refusals > 0 || !r.First) && functionsMayGainArguments(level) {
+			if merge = catalog.MergeDeclarations(tools.Declarations, catalog.Beside(tools.Declarations, r.Declarations), r.First); !merge.Changed {
+				return nil
+			}
+		}
 		owners := ownersAfter(tools, merge.Declarations, owner)
 		if err := checkRoom(merge.Declarations, owners, owner); err != nil {
 			return api.Errorf(api.Error_INVALID, "with those that the cluster has, %s. "+

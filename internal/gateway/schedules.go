@@ -49,7 +49,8 @@ func (g *Gateway) tickOf(schedule *catalog.Schedule, due *wire.DueSchedule, all 
 		schedule = schedule.Disowned()
 	}
 	now := time.UnixMilli(all.Now.TimeOfDayMs)
-	tick := &wire.Tick{Schedule: due.Name, Revision: due.Revision, Now: all.Now, NextMs: schedule.Next(now).UnixMilli()}
+	since := time.UnixMilli(cmp.Or(due.SinceMs, now.UnixMilli()))
+	tick := &wire.Tick{Schedule: due.Name, Revision: due.Revision, Now: all.Now, NextMs: schedule.Next(since).UnixMilli()}
 	if due.FromMs != 0 {
 		first, outageEndMs := time.UnixMilli(due.FromMs), min(cmp.Or(all.HealthySinceMs, math.MaxInt64), now.UnixMilli())
 		at := schedule.Latest(first, time.UnixMilli(max(due.FromMs, outageEndMs)))

@@ -52,3 +52,18 @@ func TestGatewaysWithDifferentTablesOfZonesRunEachTickOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestAFirstTickCountsFromTheSchedulesStart(t *testing.T) {
+	tools, err := catalog.Parse("test", []byte(`schedules.s.cron = "@hourly"`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	const hour = int64(time.Hour / time.Millisecond)
+	g := &Gateway{Runner: &run.Runner{Config: run.Config{View: new(view.View)}}}
+	all := &wire.DueSchedules{Now: &wire.Moment{TimeOfDayMs: 13*hour + 1}}
+	for since, want := range map[int64]int64{0: 14 * hour, 8*hour + 1: 9 * hour} {
+		if tick := g.tickOf(tools.Schedules["s"], &wire.DueSchedule{SinceMs: since}, all); tick.NextMs != want || tick.Run != nil {
+			t.Errorf("since %d, the tick is %v", since, tick)
+		}
+	}
+}

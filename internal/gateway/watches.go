@@ -14,6 +14,11 @@ import (
 // that runs out. Otherwise:
 //
 //	300,000 workflows wait, and each caller asks twice a minute     20,000 commands a second are logged, and as many rows are saved again
+//
+// A Watch answers only the request that logged it. It wakes a later one, which then logs its own. Otherwise:
+//
+//	a workflow ends, and the answer is long on its way     its id is forgotten, and submitted anew
+//	a request about the new one takes over the Watch       and is told how the old one ended
 
 const (
 	// watchAgainAfter is the wait of a watcher that others have crowded out.
@@ -25,10 +30,14 @@ const (
 // watch is a Watch in the log. One request at a time waits for it.
 type watch struct {
 	answered chan struct{}
-	reply    *wire.Reply
-	err      error
 	abandon  func()
 	expiry   *time.Timer // while it is kept
+}
+
+// watchAnswer is known only to the request that started the watch. It may be read once that is answered.
+type watchAnswer struct {
+	reply *wire.Reply
+	err   error
 }
 
 // keptWatches has those for which no request waits, by workflow.
@@ -46,7 +55,7 @@ func (k *keptWatches) keep(workflow string, w *watch) {
 	}
 }
 
-// take returns nil if there is none, or if it has been answered: its id may have been forgotten since, and submitted anew.
+// take returns nil if there is none.
 func (k *keptWatches) take(workflow string) *watch {
 	kept, found := k.LoadAndDelete(workflow)
 	if !found {
@@ -54,30 +63,25 @@ func (k *keptWatches) take(workflow string) *watch {
 	}
 	w := kept.(*watch)
 	w.expiry.Stop()
-	select {
-	case <-w.answered:
-		return nil
-	default:
-		return w
-	}
+	return w
 }
 
 func watchCommand(workflow string, waitMs uint32) *wire.Command {
 	return &wire.Command{Body: &wire.Command_Watch{Watch: &api.GetSubmissionRequest{Workflow: workflow, WaitMs: waitMs}}}
 }
 
-func (g *Gateway) startWatch(r *api.GetSubmissionRequest) *watch {
-	w := &watch{answered: make(chan struct{})}
+func (g *Gateway) startWatch(r *api.GetSubmissionRequest) (*watch, *watchAnswer) {
+	w, answer := &watch{answered: make(chan struct{})}, new(watchAnswer)
 	life, cancel := context.WithCancel(context.Background())
 	wait := g.LeaderClient.Start(life, watchCommand(r.Workflow, r.WaitMs), func(reply *wire.Reply, err error) {
-		w.reply, w.err = reply, err
+		answer.reply, answer.err = reply, err
 		close(w.answered)
 	})
 	w.abandon = func() {
 		cancel()
 		wait()
 	}
-	return w
+	return w, answer
 }
 
 // Submission says how a submitted workflow stands, once it has ended or needs a person, or the request's wait is over.
@@ -92,10 +96,10 @@ func (g *Gateway) Submission(ctx context.Context, r *api.GetSubmissionRequest) (
 	waiting, cancel := context.WithTimeout(ctx, time.Duration(r.WaitMs)*time.Millisecond)
 	defer cancel()
 	for waiting.Err() == nil {
+		var own *watchAnswer
 		w := g.watches.take(r.Workflow)
-		inherited := w != nil
-		if !inherited {
-			w = g.startWatch(r)
+		if w == nil {
+			w, own = g.startWatch(r)
 		}
 		select {
 		case <-w.answered:
@@ -103,10 +107,10 @@ func (g *Gateway) Submission(ctx context.Context, r *api.GetSubmissionRequest) (
 			g.watches.keep(r.Workflow, w)
 			continue
 		}
-		if inherited && w.reply.GetOutcome() == nil { // all else may have changed before this request came
+		if own == nil {
 			continue
 		}
-		s, err := g.describeSubmission(ctx, r.Workflow, w.reply, w.err)
+		s, err := g.describeSubmission(ctx, r.Workflow, own.reply, own.err)
 		if err != nil || s.Outcome != nil || s.State == api.Submission_PAUSED || s.State == api.Submission_PARKED {
 			return s, err
 		}

@@ -52,12 +52,13 @@ type unruly struct {
 	on       line
 	lease    uint64
 	receipts [][]byte
+	grant    uint64
 }
 
 func (u *unruly) begin(gateway int, incarnation uint32) {
 	u.on = u.lineTo(u.t.Context(), u.gateways[gateway])
 	u.lease = u.on.ask(heartbeat(u.lease)).GetLease().GetId()
-	u.on.ask(&api.Request{Body: &api.Request_Begin{Begin: &api.BeginRequest{Workflow: u.name, Attempt: 1, Lease: u.lease, Incarnation: incarnation, Receipts: u.receipts}}})
+	u.on.ask(&api.Request{Body: &api.Request_Begin{Begin: &api.BeginRequest{Workflow: u.name, Attempt: 1, Lease: u.lease, Incarnation: incarnation, Receipts: u.receipts, Grant: u.grant, Name: map[bool]string{true: u.name}[u.grant != 0]}}})
 }
 
 func (u *unruly) call(run, index uint32, tool, arguments string) *api.Answer {
@@ -74,6 +75,39 @@ func (u *unruly) overwrite(run uint32, value string) (read string) {
 func (u *unruly) commit(run, calls uint32, fence api.Fence) *api.CommitResponse {
 	commit := &api.CommitRequest{Workflow: u.name, Attempt: 1, Run: run, Calls: &calls, Fence: fence}
 	return u.on.ask(&api.Request{Body: &api.Request_Commit{Commit: commit}}).GetCommit()
+}
+
+// takeSubmitted makes the workflow a submitted one.
+func (u *unruly) takeSubmitted() *api.Assignment {
+	u.on = u.lineTo(u.t.Context(), u.gateways[0])
+	u.lease = u.on.ask(heartbeat(u.lease)).GetLease().GetId()
+	u.on.ask(&api.Request{Body: &api.Request_Take{Take: &api.Take{Lease: u.lease, Names: []string{u.name}}}})
+	u.on.ask(&api.Request{Body: &api.Request_Submit{Submit: &api.SubmitRequest{Workflow: u.name, Name: u.name}}})
+	var given *api.Assignment
+	u.await("its grant", func() bool {
+		take := &api.Take{Lease: u.lease, Names: []string{u.name}, Slots: 1, After: u.grant, Offers: []*api.Offer{{}}}
+		for _, given = range u.on.ask(&api.Request{Body: &api.Request_Take{Take: take}}).GetAssignments().GetAssignments() {
+		}
+		return given != nil
+	})
+	u.grant = given.Grant
+	return given
+}
+
+// wantWithheld has the worker say all that it can about the pending value, short of a commit.
+func (u *unruly) wantWithheld() {
+	snapshot := &api.BeginRequest{Workflow: "snapshot/" + u.name, Attempt: 1, Lease: u.lease, Snapshot: true, Caller: u.name, CallerAttempt: 1}
+	if begun := u.on.ask(&api.Request{Body: &api.Request_Begin{Begin: snapshot}}); begun.GetError() == nil {
+		u.t.Errorf("%s: a snapshot is answered %v", u.name, begun)
+	}
+	steps := &api.RecordSteps{Workflow: u.name, Grant: u.grant, Steps: []*api.RecordedStep{{Key: make([]byte, 16), ResultJson: pending}}}
+	u.on.ask(&api.Request{Body: &api.Request_RecordSteps{RecordSteps: steps}})
+	u.wantNoTrace("the outcome", u.on.ask(&api.Request{Body: &api.Request_Abort{Abort: &api.AbortRequest{Workflow: u.name, Attempt: 1, Grant: u.grant, Reason: pending}}}))
+	u.on.ask(&api.Request{Body: &api.Request_Release{Release: &api.Release{Workflow: u.name, Grant: u.grant, Attempt: 1, Kind: api.Release_FAIL, Reason: pending}}})
+	if shown := u.curl("GetSubmission", "{'workflow':'"+u.name+"'}"); strings.Contains(shown.Raw, pending) || strings.Contains(shown.Raw, "FAILED") {
+		u.t.Fatalf("%s: its caller is told %s", u.name, shown.Raw)
+	}
+	u.wantNoTrace("the next worker's steps", u.takeSubmitted())
 }
 
 // holdWrite returns once the pending value is in the lane. release lets the lane decide it.
@@ -197,13 +231,16 @@ func TestAGatewayKeepsTheFenceByItself(t *testing.T) {
 			u.finish(u.commit(2, 1, api.Fence_FENCE_UNSPECIFIED))
 		},
 		"aborts": func(u *unruly) {
+			u.takeSubmitted()
 			u.enterFence()
-			snapshot := &api.BeginRequest{Workflow: "snapshot/1", Attempt: 1, Lease: u.lease, Snapshot: true, Caller: u.name, CallerAttempt: 1}
-			if begun := u.on.ask(&api.Request{Body: &api.Request_Begin{Begin: snapshot}}); begun.GetError() == nil {
-				t.Errorf("a snapshot is answered %v", begun)
-			}
 			u.overwrite(2, pending+"1")
-			u.wantNoTrace("the outcome", u.on.ask(&api.Request{Body: &api.Request_Abort{Abort: &api.AbortRequest{Workflow: u.name, Attempt: 1, Reason: pending}}}))
+			u.wantWithheld()
+		},
+		"aborts-after-a-move": func(u *unruly) {
+			u.takeSubmitted()
+			u.enterFence()
+			u.begin(1, 1)
+			u.wantWithheld()
 		},
 		"kept-and-reset": func(u *unruly) {
 			u.begin(0, 0)

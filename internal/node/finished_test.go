@@ -221,11 +221,14 @@ func TestDetailsShowCallsStepsRepairsAndDeliveries(t *testing.T) {
 			c := withHistory(t, "details = ['*']")
 			groups := c.startWithHomes(homes)
 			c.thinkAndRepair("w")
-			c.historyOf("w", 2, 1)
+			run := c.historyOf("w", 2, 1).Get("runs.0")
+			if at := run.Get("calls.0.began_ms").Int(); at < run.Get("began_ms").Int() || at+run.Get("calls.0.took_ms").Int() > run.Get("ended_ms").Int() {
+				t.Errorf("the time of its first call is not within its run: %s", run.Raw)
+			}
 			c.historyOf("w-rival", 1, 1).has("deliveries.0.arguments.writes.0.value", "9")
 			show := func(ctx context.Context, o *admin.Operator) error { return o.ShowHistory(ctx, "w", false) }
 			want := []string{"w committed", "run 1", "repaired", `input {"customer":"ann"}`, `step plan "ann wants a" -> "a"`,
-				`call 0 get {"key":"a"} -> 10`, `step write 10 -> "10 left"`, `call 1 mail {"key":"10 left"} -> held`, `changed 0 get {"key":"a"} -> 9`,
+				`call 0 get {"key":"a"} -> 10 (`, ", from +", `step write 10 -> "10 left"`, `call 1 mail {"key":"10 left"} -> held`, `changed 0 get {"key":"a"} -> 9`,
 				"run 2", "committed", `-> "a" (reused)`, `get {"key":"a"} -> 9`, `step write 9 -> "9 left"`, `shop mail {"key":"9 left"}`, "done"}
 			inOrder(t, c.operator(show), want...)
 

@@ -35,9 +35,9 @@ func TestNoReplayRepeatsAWriteWhoseRecordWasDropped(t *testing.T) {
 				t.Errorf("the reason is %q", reason)
 			}
 			for _, inexact := range []string{"false", "true"} {
-				stopped := c.curl("Resolve", "{'action':'REPLAY','service':'db','inexact':"+inexact+"}").Get("stopped").Str
-				if !strings.Contains(stopped, "--first-missing") {
-					t.Errorf("the replay has stopped at %q", stopped)
+				replayed := c.curl("Resolve", "{'action':'REPLAY','service':'db','inexact':"+inexact+"}")
+				if !strings.Contains(replayed.Get("stopped").Str, "--first-missing") {
+					t.Errorf("the replay has answered %s", replayed.Raw)
 				}
 			}
 			c.resolveListed(list, 0, "RETRY").fails(http.StatusBadRequest, "INVALID", "stays parked")

@@ -114,6 +114,15 @@ func (db *lossy) detach() {
 
 func (db *lossy) promote() { db.standby.Run(db.t, "SELECT pg_promote()") }
 
+// awaitMove follows a promotion. Until the gateways have noticed that, the old primary takes commits, which are then named as lost.
+func (db *lossy) awaitMove() {
+	const isUsed = "SELECT count(*) > 0 FROM pg_stat_activity WHERE application_name ~ '^sluice (gateway|lane)'"
+	db.await("the gateways have left the old primary", func() bool {
+		return db.standby.Text(db.t, "SELECT count(*) FROM sluice_progress WHERE lane ~ $1", "^primary at "+db.standby.Address+" ") != "0" &&
+			db.primary.Text(db.t, isUsed) == "f"
+	})
+}
+
 func (c *cluster) wantCounts(db *pgtest.Database, want string) {
 	c.t.Helper()
 	if got := db.Text(c.t, "TABLE counts ORDER BY k"); got != want {

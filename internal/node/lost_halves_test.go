@@ -207,6 +207,7 @@ func TestADroppedCollectionIsNoLossInADatabaseThatWasOnlyRead(t *testing.T) {
 	c.text = strings.NewReplacer("records.east", "records.renamed", "records = 'east'", "records = 'renamed'").Replace(c.text)
 	must(t, c.apply(false))
 	databases["west"].promote()
+	databases["west"].awaitMove()
 	c.commitAll("later", "west_add", "{'key':'a','n':1}")
 	c.curl("ListParked", "{}").has("parked.0.reason", "")
 }

@@ -97,6 +97,72 @@ func TestAnOrdinarySchemaSharesItsCommitWithACall(t *testing.T) {
 	}
 }
 
+func TestARowThatWasReadAndLockedOutlastsTheLateWrites(t *testing.T) {
+	c := preparePromising(t, ownURL).addInvoices(true)
+	c.db.Run(t, "CREATE TABLE clients AS SELECT 'ann' AS k, 1 AS n; ALTER TABLE clients ADD PRIMARY KEY (k)")
+	c.text = strings.Replace(c.text, "VALUES ($1, $2) RETURNING id", "SELECT $1, k FROM clients WHERE k = $2 FOR UPDATE RETURNING id", 1) +
+		"[records.clients]\nservice = 'db'\ntable = 'clients'\nkey_columns = ['k']\ncolumns = ['n']\n[tools.client]\nrecords = 'clients'\nop = 'get'\nkey = '{key}'\n"
+	c.configure()
+	c.launch(replica.Config{Found: true}, vfs.NewMem())
+	w := c.order("first", "ann", "7")
+	w.call("client", "{'key':'ann'}").has("answer.kind", "OK")
+	answer := c.send(w)
+	c.want("10 3 0 1")
+	other, err := c.db.Begin(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer other.Rollback(t.Context()) // or a failure would hang
+	c.db.Run(t, "SET sluice_guard.force = on; CREATE FUNCTION dawdle() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM pg_sleep(0.05); RETURN NULL; END';"+
+		"CREATE TRIGGER dawdle AFTER UPDATE ON counts FOR EACH ROW EXECUTE FUNCTION dawdle()")
+	outcome := answer()
+	var left int
+	if _, err = other.Exec(t.Context(), "SELECT FROM clients FOR NO KEY UPDATE"); err == nil {
+		err = other.QueryRow(t.Context(), "SELECT n FROM counts").Scan(&left)
+	}
+	if left != 7 {
+		t.Errorf("a program that has locked the client finds %d units: %v", left, err)
+	}
+	(<-outcome).has("outcome.state", "COMMITTED")
+	c.awaitInvoices("first ref-7 14.49")
+}
+
+func TestNobodySpendsACreditBeforeItsEpoch(t *testing.T) {
+	c := preparePromising(t, ownURL)
+	c.db.Run(t, "CREATE TABLE customers (k text PRIMARY KEY, open boolean); INSERT INTO customers VALUES ('a', true)")
+	c.text += strings.ReplaceAll(customersConfig, "crm", "db") + "[tools.amend]\nrecords = 'customers'\nop = 'put'\nkey = '{key}'\nvalue = 'value'\n" +
+		"[tools.give]\nrecords = 'counts'\nop = 'add'\nkey = '{key}'\nfield = 'n'\namount = 'n'\n"
+	c.configure()
+	c.launch(replica.Config{Found: true}, vfs.NewMem())
+	w := c.begin("return")
+	w.call("customer", "{'key':'a'}").has("answer.kind", "OK")
+	w.call("amend", "{'key':'a','value':{'open':false}}").has("answer.kind", "OK")
+	w.call("give", "{'key':'a','n':5}").has("answer.kind", "OK")
+	w.call("ship", "{'key':'7'}").has("answer.kind", "HELD")
+	answer := c.send(w)
+	c.want("10 0 0 1")
+
+	credit, take, taken := c.begin("credit"), c.begin("take"), make(chan struct{})
+	credit.call("give", "{'key':'a','n':1}").has("answer.kind", "OK")
+	credit.commit().has("outcome.state", "COMMITTED")
+	decline := c.begin("decline")
+	decline.call("give", "{'key':'a','n':1}").has("answer.kind", "OK")
+	decline.send("Commit", decline.count()+",'decline':'no'").has("outcome.declined", "true") // which only needs the row to exist
+	take.call("pick", "{'key':'a','n':2}").has("answer.kind", "OK")
+	go func() {
+		defer close(taken)
+		take.commit().has("outcome.state", "COMMITTED")
+	}()
+	select {
+	case <-taken:
+		t.Error("a take has passed the promise")
+	case <-time.After(300 * time.Millisecond):
+	}
+	(<-answer()).has("outcome.state", "COMMITTED")
+	<-taken
+	c.want("14 0 0 0")
+}
+
 func TestAStatementSeesItsOwnWorkflowsTake(t *testing.T) {
 	c := preparePromising(t, ownURL).addInvoices(true)
 	c.text = strings.Replace(c.text, "VALUES ($1, $2) RETURNING id", "SELECT $1, $2 || n FROM counts WHERE k = 'a' FOR NO KEY UPDATE RETURNING id", 1)
@@ -149,7 +215,6 @@ func TestABookingMayReadAndWriteInTwoDatabases(t *testing.T) {
 	c.launch(replica.Config{Found: true}, vfs.NewMem())
 	w := c.order("first", "ann", "7")
 	w.call("customer", "{'key':'a'}").has("answer.kind", "OK")
-	w.call("customer", "{'key':'b'}").has("answer.kind", "OK")
 	w.call("amend", "{'key':'b','value':{'open':false}}").has("answer.kind", "OK")
 	w.call("look", "{'key':'b'}").has("answer.kind", "OK")
 	answer := c.send(w)
@@ -173,10 +238,47 @@ func TestABookingMayReadAndWriteInTwoDatabases(t *testing.T) {
 		t.Fatal(err)
 	}
 	(<-outcome).has("outcome.state", "COMMITTED")
+	for _, db := range []*pgtest.Database{crm, c.db} {
+		if left := db.Text(t, "SELECT count(*) FROM sluice_verdicts WHERE kind = 'MARKER'"); left != "0" {
+			t.Errorf("%s markers have outlasted the apply", left)
+		}
+	}
 	c.awaitNothingPrepared()
 	c.db.Run(t, "DELETE FROM counts WHERE k = 'b'")
 	c.want("7 0 0 0")
 	c.awaitInvoices("first ref-7 14.49")
+}
+
+func TestTheDatabaseThatAloneLocksWhatWasReadCommitsLast(t *testing.T) {
+	c := preparePromising(t, ownURL).addInvoices(true)
+	crm := pgtest.Start(t)
+	crm.Run(t, "CREATE TABLE customers (k text PRIMARY KEY, open boolean); INSERT INTO customers VALUES ('a', true)")
+	c.text += "[services.crm]\ndriver = 'postgres'\nurl = '" + crm.URL + "'" + customersConfig +
+		"[tools.amend]\nrecords = 'customers'\nop = 'put'\nkey = '{key}'\nvalue = 'value'\n"
+	c.configure()
+	c.launch(replica.Config{Found: true}, vfs.NewMem())
+	w := c.begin("first")
+	w.call("customer", "{'key':'a'}").has("answer.kind", "OK")
+	w.call("amend", "{'key':'a','value':{'open':false}}").has("answer.kind", "OK")
+	w.call("invoice", "{'key':'first','customer':'ann'}").has("answer.kind", "HELD")
+	w.call("ship", "{'key':'7'}").has("answer.kind", "HELD")
+	answer := c.send(w)
+
+	waitFor := func(standbys string) { // until which the invoice does not show
+		c.db.Run(t, "ALTER SYSTEM SET synchronous_standby_names = '"+standbys+"'")
+		c.db.Run(t, "SELECT pg_reload_conf()")
+		c.await("it has been reloaded", func() bool { return c.db.Text(t, "SHOW synchronous_standby_names") == standbys })
+	}
+	waitFor("nobody")
+	outcome := answer()
+	c.await("the invoice's commit waits", func() bool {
+		return c.db.Text(t, "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND query ~ '^COMMIT PREPARED'") != "0"
+	})
+	if _, err := crm.Exec(t.Context(), "SET LOCAL lock_timeout = 200; DELETE FROM customers"); err == nil || !strings.Contains(err.Error(), "55P03") {
+		t.Errorf("a delete before the invoice shows: %v", err)
+	}
+	waitFor("")
+	(<-outcome).has("outcome.state", "COMMITTED")
 }
 
 func TestAYesAfterAReleaseMakesTheWritesOnceOrIsParked(t *testing.T) {
@@ -196,6 +298,35 @@ func TestAYesAfterAReleaseMakesTheWritesOnceOrIsParked(t *testing.T) {
 	(<-outcome).has("outcome.state", "COMMITTED")
 	c.awaitInvoices("first ref-7 14.49")
 	c.want("7 0 0 0")
+}
+
+func TestDoneRollsBackNoPreparedWrite(t *testing.T) {
+	c := preparePromising(t, ownURL).addInvoices(true)
+	crm := c.db.Another(t)
+	crm.Run(t, "CREATE TABLE customers (k text PRIMARY KEY, open boolean); INSERT INTO customers VALUES ('a', true)")
+	c.text += "[services.crm]\ndriver = 'postgres'\nurl = '" + crm.URL + "'" + customersConfig +
+		"[tools.amend]\nrecords = 'customers'\nop = 'put'\nkey = '{key}'\nvalue = 'value'\n"
+	c.configure()
+	c.launch(replica.Config{Found: true}, vfs.NewMem())
+	w := c.order("first", "ann", "7")
+	w.call("amend", "{'key':'a','value':{'open':false}}").has("answer.kind", "OK")
+	answer := c.send(w)
+	const own = listPrepared + " WHERE database = current_database()"
+	c.db.Run(t, "ROLLBACK PREPARED '"+c.db.Text(t, own)+"'")
+	c.db.Run(t, "INSERT INTO invoices (request) VALUES ('first')")
+	name := crm.Text(t, own)
+	outcome := answer()
+	c.resolveAfterTimeout("DONE", c.awaitOneParked("the promised writes cannot be made"))
+	c.await("it is parked again, or has ended", func() bool {
+		return len(outcome) > 0 || strings.Contains(c.curl("ListParked", "{}").Raw, "crm still has its writes prepared")
+	})
+	crm.Run(t, "COMMIT PREPARED '"+name+"'")
+	c.resolveAfterTimeout("DONE", c.awaitOneParked("crm still has its writes prepared"))
+	(<-outcome).has("outcome.state", "COMMITTED")
+	if open := crm.Text(t, "SELECT count(*) FROM customers WHERE open"); open != "0" {
+		t.Fatal("the write to the customer is lost")
+	}
+	c.want("10 0 0 0") // the take was the operator's to make
 }
 
 func TestASweepEndsWhatAPausedRelayHasPrepared(t *testing.T) {
@@ -271,6 +402,41 @@ func TestAFailoverLosesNoEarlyWrite(t *testing.T) {
 	})
 }
 
+func TestAFailoverLosesNeitherOfTwoApplies(t *testing.T) {
+	for name, lacksPromise := range map[string]bool{"the standby has it prepared": false, "it lacks that too": true} {
+		t.Run(name, func(t *testing.T) {
+			c, db := prepareLossyPromising(t)
+			c.db.Run(t, "CREATE TABLE customers (k text PRIMARY KEY, open boolean); INSERT INTO customers VALUES ('a', true)")
+			c.text += strings.ReplaceAll(customersConfig, "crm", "db") + "[tools.amend]\nrecords = 'customers'\nop = 'put'\nkey = '{key}'\nvalue = 'value'\n"
+			c.configure()
+			db.cluster = c.cluster
+			c.launch(replica.Config{Found: true}, vfs.NewMem())
+			c.once("first", "pick", "{'key':'a','n':1}")
+			w := c.begin("w")
+			w.call("customer", "{'key':'a'}")
+			w.call("amend", "{'key':'a','value':{'open':false}}")
+			w.call("pick", "{'key':'a','n':3}")
+			w.call("ship", "{'key':'7'}")
+			if lacksPromise {
+				db.detach()
+				w.commit().has("outcome.state", "COMMITTED")
+			} else {
+				answer := c.send(w)
+				db.detach()
+				(<-answer()).has("outcome.state", "COMMITTED")
+			}
+			db.promote()
+			c.db = db.standby
+			c.awaitLost(map[bool]string{false: "['w','w']", true: "['w','w','w']"}[lacksPromise])
+			c.replay("db")
+			c.want("6 0 0 0")
+			if got := c.db.Text(t, "SELECT concat(open, (SELECT count(*) FROM sluice_verdicts WHERE kind = 'MARKER')) FROM customers"); got != "f0" {
+				t.Fatalf("whether the customer is open, and the markers: %s", got)
+			}
+		})
+	}
+}
+
 func TestARestoreLeavesAPreparedPromiseToItsOperator(t *testing.T) {
 	t.Parallel()
 	for reason, backsUpFirst := range map[string]bool{"COMMIT PREPARED 'sluice-promise": false, "began after the backup, 1 in all": true} {
@@ -342,4 +508,114 @@ func TestNoReplayWaitsForReadLocksWhoseEndWasLost(t *testing.T) {
 	c.awaitLost("['next']")
 	c.replay("db").has("replayed", "1")
 	c.want("6 0 0 0")
+}
+
+func TestNoLateWriteWaitsForItsOwnPromise(t *testing.T) {
+	for name, test := range map[string]struct{ tool, arguments, duringCall string }{
+		"a put changes a unique column of its parent": {"amend", ",'value':{'open':false}", "10 0 0 0"},
+		"a statement locks its parent":                {"lock", "", "10 0 0 0"},
+		"the lock on its parent spares the key":       {"amend", ",'value':{'open':true}", "10 3 0 1"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := preparePromising(t, ownURL)
+			c.db.Run(t, `SET sluice_guard.force = on; CREATE TABLE customers (k text PRIMARY KEY, open boolean UNIQUE); INSERT INTO customers VALUES ('a', true);
+				CREATE TABLE notes (k text); ALTER TABLE counts ADD owner text DEFAULT 'a' REFERENCES customers`)
+			c.text += strings.ReplaceAll(customersConfig, "crm", "db") + "[tools.amend]\nrecords = 'customers'\nop = 'put'\nkey = '{key}'\nvalue = 'value'\n" +
+				"[tools.lock]\nservice = 'db'\ntier = 'bufferable'\nresources = ['notes/{key}']\nown_rows = true\n" +
+				"request = { sql = 'INSERT INTO notes SELECT k FROM customers WHERE k = $1 FOR UPDATE', params = ['{key}'] }\n"
+			c.configure()
+			c.launch(replica.Config{Found: true}, vfs.NewMem())
+			w := c.begin("w")
+			w.call("customer", "{'key':'a'}").has("answer.kind", "OK")
+			w.call("pick", "{'key':'a','n':3}").has("answer.kind", "OK")
+			w.call(test.tool, "{'key':'a'"+test.arguments+"}")
+			w.call("ship", "{'key':'7'}").has("answer.kind", "HELD")
+			answer := c.send(w)
+			c.want(test.duringCall)
+			(<-answer()).has("outcome.state", "COMMITTED")
+			c.want("7 0 0 0")
+		})
+	}
+}
+
+// Each booking locks a customer in one database, and takes units in the other, from a row that refers to the other booking's customer.
+func TestNoTwoBookingsWaitForEachOthersParents(t *testing.T) {
+	c := preparePromising(t, ownURL)
+	crm := c.db.Another(t)
+	installPromising(t, crm)
+	c.text += "[services.crm]\ndriver = 'postgres'\nurl = '" + crm.URL + "'\n"
+	for name, db := range map[string]*pgtest.Database{"db": c.db, "crm": crm} {
+		db.Run(t, `SET sluice_guard.force = on; CREATE TABLE customers (k text PRIMARY KEY, open boolean UNIQUE); INSERT INTO customers VALUES ('a', true);
+			ALTER TABLE counts ADD owner text DEFAULT 'a' REFERENCES customers`)
+		c.text += strings.ReplaceAll("[records.customers_X]\nservice = 'X'\ntable = 'customers'\nkey_columns = ['k']\ncolumns = ['open']\n"+
+			"[tools.customer_X]\nrecords = 'customers_X'\nop = 'get'\nkey = 'a'\n"+
+			"[tools.amend_X]\nrecords = 'customers_X'\nop = 'put'\nkey = 'a'\nvalue = 'value'\n", "X", name)
+	}
+	c.text += "[records.points]\nservice = 'crm'\ntable = 'counts'\nkey_columns = ['k']\ncolumns = ['n']\nheld = { n = 'held' }\n" +
+		"[tools.spend]\nrecords = 'points'\nop = 'add'\nkey = '{key}'\nfield = 'n'\namount = 'n'\nnegate = true\nmin = 0\n"
+	c.configure()
+	c.launch(replica.Config{Found: true}, vfs.NewMem())
+	book := func(database, take string) func() <-chan response {
+		w := c.begin(database)
+		w.call("customer_"+database, "{}").has("answer.kind", "OK")
+		w.call("amend_"+database, "{'value':{'open':false}}").has("answer.kind", "OK")
+		w.call(take, "{'key':'a','n':3}").has("answer.kind", "OK")
+		w.call("ship", "{'key':'"+database+"'}").has("answer.kind", "HELD")
+		return c.send(w)
+	}
+	answerFirst, answerSecond := book("db", "spend"), book("crm", "pick")
+	first, second := answerFirst(), answerSecond()
+	c.await("both have taken their units", func() bool {
+		return c.db.Text(t, promisedState) == "7 0 0 0" && crm.Text(t, promisedState) == "7 0 0 0"
+	})
+	(<-first).has("outcome.state", "COMMITTED")
+	(<-second).has("outcome.state", "COMMITTED")
+}
+
+func TestNoSnapshotDeclinesOnHalfOfAPromise(t *testing.T) {
+	c := preparePromising(t, ownURL)
+	crm := c.db.Another(t)
+	crm.Run(t, "CREATE TABLE points (k text PRIMARY KEY, n int); INSERT INTO points VALUES ('a', 5)")
+	c.db.Run(t, "INSERT INTO counts VALUES ('b', 1)")
+	c.text += "[services.crm]\ndriver = 'postgres'\nurl = '" + crm.URL + "'\n" +
+		"[records.points]\nservice = 'crm'\ntable = 'points'\nkey_columns = ['k']\ncolumns = ['n']\n" +
+		"[tools.set_points]\nrecords = 'points'\nop = 'put'\nkey = '{key}'\nvalue = 'value'\n" +
+		"[tools.has_points]\nrecords = 'points'\nop = 'check'\nkey = '{key}'\nfield = 'n'\nmin = 5\n" +
+		"[tools.has_units]\nrecords = 'counts'\nop = 'check'\nkey = '{key}'\nfield = 'n'\nmin = 15\n"
+	c.configure()
+	c.launch(replica.Config{Found: true}, vfs.NewMem())
+	w := c.begin("move") // five points become units
+	w.call("set_points", "{'key':'a','value':{'n':0}}").has("answer.kind", "OK")
+	w.call("refill", "{'key':'a','n':5}").has("answer.kind", "OK")
+	w.call("pick", "{'key':'b','n':1}").has("answer.kind", "OK")
+	w.call("ship", "{'key':'7'}").has("answer.kind", "HELD")
+	answer := c.send(w)
+	other, err := c.db.Begin(t.Context()) // which keeps the late writes waiting
+	if err == nil {
+		_, err = other.Exec(t.Context(), "SELECT FROM counts WHERE k = 'b' FOR UPDATE")
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer other.Rollback(t.Context()) // or a failure would hang
+	outcome := answer()
+	c.await("the early write has committed", func() bool { return crm.Text(t, "SELECT n FROM points") == "0" })
+
+	report, declined := c.named("report"), make(chan response, 1)
+	report.send("Begin", "'snapshot':true")
+	report.call("has_units", "{'key':'a'}").has("answer.kind", "REFUSED")
+	report.call("has_points", "{'key':'a'}").has("answer.kind", "REFUSED")
+	go func() { declined <- report.send("Commit", report.count()+",'decline':'it has neither'") }()
+	select {
+	case r := <-declined:
+		t.Fatalf("during the half: %s", r.Raw)
+	case <-time.After(300 * time.Millisecond):
+	}
+	if err := other.Rollback(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	(<-outcome).has("outcome.state", "COMMITTED")
+	if r := <-declined; !r.Get("repair").Exists() {
+		t.Fatalf("after the half: %s", r.Raw)
+	}
 }

@@ -85,14 +85,18 @@ type promising struct {
 func preparePromising(t *testing.T, url func(*pgtest.Database) string) promising {
 	t.Parallel()
 	c := promising{prepare(t), pgtest.Start(t)}
-	c.db.Run(t, promisingSchema)
-	c.db.Run(t, pgdriver.Room{Table: "counts", Pins: "public.sluice_pins_counts", Column: "n", Limit: math.MaxInt32, IsOwnPin: "pin.key1 = new.k"}.Statements())
-	counts := pgdriver.KeptTable{Schema: "public", Table: "public.counts", Key: []string{`"k"`}, Pinned: true, Held: "held"}
-	parcels := pgdriver.KeptTable{Schema: "public", Table: "public.parcels", Key: counts.Key}
-	c.db.Run(t, pgdriver.GuardStatements("CURRENT_USER", true)+"DO $all$ BEGIN "+counts.Statements()+parcels.Statements()+" END $all$")
+	installPromising(t, c.db)
 	c.text += strings.Replace(promisingConfig, "URL", url(c.db), 1)
 	c.configure()
 	return c
+}
+
+func installPromising(t *testing.T, db *pgtest.Database) {
+	db.Run(t, promisingSchema)
+	db.Run(t, pgdriver.Room{Table: "counts", Pins: "public.sluice_pins_counts", Column: "n", Limit: math.MaxInt32, IsOwnPin: "pin.key1 = new.k"}.Statements())
+	counts := pgdriver.KeptTable{Schema: "public", Table: "public.counts", Key: []string{`"k"`}, Pinned: true, Held: "held"}
+	parcels := pgdriver.KeptTable{Schema: "public", Table: "public.parcels", Key: counts.Key}
+	db.Run(t, pgdriver.GuardStatements("CURRENT_USER", true)+"DO $all$ BEGIN "+counts.Statements()+parcels.Statements()+" END $all$")
 }
 
 func ownURL(db *pgtest.Database) string { return db.URL }
@@ -169,6 +173,22 @@ func TestADatabaseAndACallDecideTogether(t *testing.T) {
 	c.shipment("second", "7").commit().has("outcome.state", "ABORTED", "outcome.error.code", "REFUSED_AT_COMMIT")
 	c.want("6 0 1 0")
 	c.delivered("sit 7", "mail ref-7")
+}
+
+func TestASaleThatNeedsHeldUnitsWaitsInTheLog(t *testing.T) {
+	c := preparePromising(t, ownURL)
+	c.configure("[services.shop]", "[services.shop]\ntimeout = '2m'") // so the call is neither sent again nor overdue
+	c.launch(replica.Config{Found: true}, vfs.NewMem())
+	answer := c.callOut("first", "7")
+	w, sold := c.begin("sale"), make(chan response, 1)
+	w.call("pick", "{'key':'a','n':8}").has("answer.kind", "OK")
+	go func() { sold <- w.commit() }()
+	c.await("it waits for the booking", func() bool { return strings.Contains(c.curl("ListWorkflows", "{'workflow':'sale'}").Raw, `"first"`) })
+	(<-answer()).has("outcome.state", "COMMITTED")
+	if r := <-sold; !r.Get("repair").Exists() {
+		t.Fatalf("with seven units left: %s", r.Raw)
+	}
+	c.want("7 0 1 0")
 }
 
 func TestPromisedCreditsShareARowThatExists(t *testing.T) {

@@ -30,7 +30,7 @@ func TestSnapshotsOfADatabase(t *testing.T) {
 	c.text += "\n[services.db]\ndriver = 'postgres'\ntimeout = '2m'\nurl = '" + db.URL + "'\n" + binTools
 	c.configure()
 	c.launch(replica.Config{Found: true}, vfs.NewMem())
-	const views = "FROM pg_stat_activity WHERE application_name = 'sluice' AND state = 'idle in transaction'"
+	const views = "FROM pg_stat_activity WHERE application_name = 'sluice gateway' AND state = 'idle in transaction'"
 	const sum = "answer.value.rows.0.n"
 	c.once("first", "put_bin", "{'id':'a','row':{'n':1}}")
 

@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"sluice/internal/replica"
+	"sluice/internal/transport/wire"
 )
 
 // startSteady starts a cluster in which no busy machine moves a job to the other gateway, or ends a blocker.
@@ -126,7 +127,8 @@ func TestTheMetricsCountWhatHappenedAndHaveAllThatTheAlertsUse(t *testing.T) {
 		c.curl("Begin", "{}")
 		c.shop.fail("/page", http.StatusInternalServerError)
 		c.once("parked", "page", "{'key':'1'}")
-		scrape := c.awaitMetrics("sluice_commits_total 3", "sluice_gateway_wait_seconds_count 3", "sluice_repairs_total 1", "sluice_gateway_repairs_total 1",
+		c.bareWorker("starting", wire.Level).take(0)
+		scrape := c.awaitMetrics(`sluice_free_slots{name="job"} 0`, `sluice_oldest_due_submission_seconds{name="job"} 0`, "sluice_commits_total 3", "sluice_gateway_wait_seconds_count 3", "sluice_repairs_total 1", "sluice_gateway_repairs_total 1",
 			`sluice_gateway_refusals_total{code="REFUSED"} 1`, `sluice_gateway_refusals_total{code="INVALID"} 1`, `sluice_gateway_aborts_total{code="REQUESTED"} 1`,
 			"sluice_parked_effects 1", `sluice_outbox_owed{service="pager"} 1`, `sluice_outbox_limit{service="pager"} 2`, `sluice_replica_caught_up{replica="3"} 1`,
 			`sluice_home_up{home="1"} 1`, `sluice_home_owed{home="1"} 1`, `sluice_home_replica_caught_up{home="1",replica="3"} 1`)

@@ -1,7 +1,7 @@
 package replica
 
 import (
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"sluice/internal/replica/core"
@@ -14,16 +14,36 @@ type Tap interface {
 	Queries([]*wire.Query)
 }
 
-// busyTime adds up how long the machine has been held. Only its holder calls begin and end.
+// busyTime adds up spells of work on the machine. Only its holder calls begin and end.
 type busyTime struct {
-	since time.Time
-	total atomic.Int64
+	mu    sync.Mutex
+	since time.Time // zero between spells
+	total time.Duration
 }
 
-func (b *busyTime) begin() { b.since = time.Now() }
-func (b *busyTime) end()   { b.total.Add(int64(time.Since(b.since))) }
+func (b *busyTime) begin() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.since = time.Now()
+}
 
-func (b *busyTime) read() time.Duration { return time.Duration(b.total.Load()) }
+func (b *busyTime) end() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.total, b.since = b.total+time.Since(b.since), time.Time{}
+}
+
+// read counts the spell under way too. Otherwise:
+//
+//	a full follower's tasks take 200 ms, and each shows only at its end     that is discounted as a stall, so the follower seems half idle
+func (b *busyTime) read() time.Duration {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.since.IsZero() {
+		return b.total
+	}
+	return b.total + time.Since(b.since)
+}
 
 // lagGauge times one committed entry after another, until the machine has applied it.
 type lagGauge struct {

@@ -13,6 +13,7 @@ import (
 
 	"sluice/internal/replica/core"
 	"sluice/internal/replica/link"
+	"sluice/internal/replica/mailbox"
 	"sluice/internal/replica/store"
 	"sluice/internal/transport/wire"
 )
@@ -42,6 +43,7 @@ type server struct {
 	peers           []*peer
 	gateways        gateways
 	pings           pings
+	mailbox         mailbox.Box
 	diskIsShort     atomic.Bool
 	machine         *runner
 	waker           waker
@@ -245,6 +247,7 @@ func (s *server) tick() (anotherLeads bool) {
 	reach := s.pings.tick(s.now().Mono)
 	return s.check(func() bool {
 		s.node.Reached(reach)
+		s.node.Worked(s.machine.applying.read())
 		s.node.Tick(s.now())
 		return s.status.Leader != 0 && s.status.Leader != s.cfg.ID
 	})

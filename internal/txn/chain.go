@@ -19,9 +19,6 @@ import (
 // That **pending value** may never commit. A gateway asks for it only if the collection chains and the worker fences its
 // run (gateway/run/fence.go). The log's part of the fence is that no verdict on a pending value ends an attempt, except a yes.
 
-// beforeAllHints is the position of a pending value. Once no intent writes its row, any hint knows better.
-const beforeAllHints = 1
-
 func chains(a *wire.Access) bool { return a.Chains }
 
 func restsOnPending(seal *wire.Seal) bool {
@@ -29,13 +26,24 @@ func restsOnPending(seal *wire.Seal) bool {
 }
 
 // mayChain has an attempt that keeps missing wait for committed values in the end, as the claims of its repair then let it finish.
-func mayChain(t *attempts.Attempt, seal *wire.Seal) bool {
-	return t.Repairs < loops.MaxChainedRepairs && !seal.FoundStale && slices.ContainsFunc(seal.Records, chains)
+// The chain stands still meanwhile, so that must be rare even in a slow lane.
+func (m *Machine) mayChain(t *attempts.Attempt, seal *wire.Seal) bool {
+	return slices.ContainsFunc(seal.Records, chains) && !seal.FoundStale && t.Repairs < loops.MaxChainedRepairs && m.claims.Misses(t) < loops.MaxChainMisses
+}
+
+// awaitPlaceInChain has a seal that only reads a row, as a decline does, wait for the older overwrites. No claim of theirs stops it. Otherwise:
+//
+//	each pending value is replaced before its run ends     after eight, it waits for committed values, and the chain stands still until the lane is empty
+func (m *Machine) awaitPlaceInChain(t *attempts.Attempt, seal *wire.Seal) *claims.Blocker {
+	if !m.mayChain(t, seal) {
+		return nil
+	}
+	return m.claims.AwaitOverwrites(t, seal)
 }
 
 // chain returns the repair of a seal that waits for intents which will change what it has read, or nil if the seal must wait.
 func (m *Machine) chain(t *attempts.Attempt, seal *wire.Seal, o *claims.Blocker) *wire.Reply {
-	if !mayChain(t, seal) || m.restingRead(t, seal) != "" {
+	if !m.mayChain(t, seal) || m.restingRead(t, seal) != "" {
 		return nil
 	}
 	pending := map[string]*wire.Base{}
@@ -44,7 +52,7 @@ func (m *Machine) chain(t *attempts.Attempt, seal *wire.Seal, o *claims.Blocker)
 			continue
 		}
 		if value, known := m.intents.Pending(seal, a.Base.Resource); known && !bytes.Equal(value, a.Base.Value) {
-			pending[a.Base.Resource] = &wire.Base{Resource: a.Base.Resource, Value: value, Position: beforeAllHints, Pending: true}
+			pending[a.Base.Resource] = wire.PendingBase(a.Base.Resource, value)
 		}
 	}
 	if pending[o.Resource] == nil {
@@ -60,18 +68,9 @@ func (m *Machine) chain(t *attempts.Attempt, seal *wire.Seal, o *claims.Blocker)
 	return repair
 }
 
-// makeWayForChain follows the start of an intent, and lets the next seal of the chain go. A slow repair keeps its claims, as in makeWayForSuccessor.
-// A fenced one has asked no model, however long a starved machine has made it.
-func (m *Machine) makeWayForChain(t *attempts.Attempt) {
-	seal := t.Seal()
-	if mayChain(t, seal) && m.claims.UnnamedReads(t, seal) == nil && (t.Repairs == 0 || restsOnPending(seal) || m.claims.HeldUs(t) < quickRepairUs) {
-		m.claims.Release(t)
-	}
-}
-
 // missedInChain reports whether a verdict shows another value in a chained row than its seal has read.
-func missedInChain(t *attempts.Attempt, seal *wire.Seal, v *wire.Verdict) bool {
-	if v.Kind != wire.Verdict_STALE || !mayChain(t, seal) && !restsOnPending(seal) {
+func (m *Machine) missedInChain(t *attempts.Attempt, seal *wire.Seal, v *wire.Verdict) bool {
+	if v.Kind != wire.Verdict_STALE || !m.mayChain(t, seal) && !restsOnPending(seal) {
 		return false
 	}
 	rows := intents.RowsOf(v)
@@ -87,6 +86,7 @@ func missedInChain(t *attempts.Attempt, seal *wire.Seal, v *wire.Verdict) bool {
 //	A has read what B would leave, and B what A would     each misses, and follows the other again, for ever
 func (m *Machine) returnToChain(t *attempts.Attempt, seal *wire.Seal) {
 	seal.NeedsRepair = true
+	m.claims.NoteMiss(t)
 	m.claims.Release(t) // which a slow repair has kept, so that no add waits for a second pause of its model
 	m.claims.Wake(t)
 }

@@ -21,7 +21,10 @@ import (
 // attempt 2. "a'" is attempt 1 again, resumed on gateway 2.
 type flow struct {
 	fences bool // its rows chain
-	firm   bool // its clock does not stop for a rest
+
+	ticket, afterTicket uint64
+	sentAlong           *wire.Seal
+	firm                bool // its clock does not stop for a rest
 	*world
 	name    string
 	gateway uint64
@@ -62,6 +65,13 @@ func (f *flow) step(verb string, a arguments) {
 		f.runOn(a.words[0])
 	case "submits":
 		f.run.Submissions = append(f.run.Submissions, f.lookedUp(f.submission(a.words[0], a)))
+	case "is-passed":
+		for row, value := range a.named {
+			f.bases[row] = wire.PendingBase(row, []byte(value))
+		}
+	case "loses-its-ticket":
+		f.run = f.sentAlong
+		f.run.LostTicket = true
 	case "fences":
 		f.fences = true
 	case "reads-refusal":
@@ -342,6 +352,9 @@ func (f *flow) access(verb string, a arguments) {
 	} else if op.Refused {
 		f.say("is refused on %s", resource)
 	}
+	for _, access := range f.run.Records {
+		access.MetHeld = access.MetHeld || access.Base.Resource == resource && a.named["met"] == "held"
+	}
 }
 
 func entryOp(delta int64) *wire.Op {
@@ -464,6 +477,16 @@ func (f *flow) seal(budget time.Duration) {
 	command := &wire.Command{Body: &wire.Command_Seal{Seal: seal}}
 	command.StopsClock = !f.firm && command.MayClaimWidely()
 	f.do(command, func(r *wire.Reply) {
+		f.ticket, f.afterTicket = r.Stale.Ticket, r.Stale.Changing.GetAfterTicket()
+		if f.afterTicket != 0 {
+			for _, other := range f.flows {
+				if other.ticket == f.afterTicket {
+					f.say("sent along, and awaits %s's value of %s", other.name, r.Stale.Changing.Resource)
+				}
+			}
+			f.sentAlong = wire.Copy(seal)
+			return
+		}
 		if c := r.Stale.Changing; c != nil && c.WithinUs == 0 {
 			f.run = wire.Copy(seal)
 			f.say("stale, and must queue again for %s", c.Resource)

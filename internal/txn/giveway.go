@@ -53,7 +53,9 @@ func (m *Machine) givesWayToCallee(t *attempts.Attempt, seal *wire.Seal) bool {
 
 func (m *Machine) paceOfObstacle(obstacle string) overflow.Pace {
 	service, isCallee := strings.CutPrefix(obstacle, calleeObstacle)
-	return overflow.Pace{Unseen: true, Halted: isCallee && m.intents.SparesCallee(service)}
+	pace := overflow.Pace{Unseen: true, Halted: isCallee && m.intents.SparesCallee(service)}
+	pace.Starts, pace.HasRoom = m.submissions.Spare()
+	return pace
 }
 
 func (m owner) IsHalted(queue string) bool {

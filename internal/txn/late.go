@@ -32,12 +32,23 @@ func (m *Machine) noteErrors(errors []*wire.ServiceError) {
 
 func (m *Machine) addErrors(s *api.Status) {
 	for name, last := range m.lastErrors {
-		i, found := slices.BinarySearchFunc(s.Services, name, func(s *api.ServiceStatus, name string) int { return cmp.Compare(s.Name, name) })
-		if !found { // it is only read
-			s.Services = slices.Insert(s.Services, i, &api.ServiceStatus{Name: name})
-		}
-		s.Services[i].LastError, s.Services[i].LastErrorAgoMs = last.reason, (m.log.ClockUs-last.clockUs)/1000
+		service := serviceIn(s, name)
+		service.LastError, service.LastErrorAgoMs = last.reason, (m.log.ClockUs-last.clockUs)/1000
 	}
+	for _, name := range m.intents.Lanes() {
+		if holdUp := m.intents.HoldUp(name); holdUp != "" {
+			serviceIn(s, name).HoldUp = holdUp
+		}
+	}
+}
+
+// serviceIn adds a service that is owed nothing to a status.
+func serviceIn(s *api.Status, name string) *api.ServiceStatus {
+	i, found := slices.BinarySearchFunc(s.Services, name, func(s *api.ServiceStatus, name string) int { return cmp.Compare(s.Name, name) })
+	if !found {
+		s.Services = slices.Insert(s.Services, i, &api.ServiceStatus{Name: name})
+	}
+	return s.Services[i]
 }
 
 func (m *Machine) listOwed(q *wire.OwedTo) []*api.Owed {

@@ -40,12 +40,17 @@ func (m *Machine) heartbeatBatch(gateway uint64, batch *wire.HeartbeatBatch) *wi
 		m.renewRelay(gateway)
 		m.outbox.Offer(gateway, batch.Offers)
 		m.outbox.NoteHealth(gateway, batch.Sick)
+		m.intents.TakeTrips(gateway, batch.Trips)
 	}
 	reply := &wire.Reply{ClockUs: m.log.ClockUs, WallMs: m.log.WallMs, Status: m.summary(), ConfigurationVersion: m.configurationVersion()}
 	reply.Placement, reply.Digest = m.dispatch.Placement(), m.compareDigest(batch.Digest)
 	for _, service := range batch.SilentDatabases {
 		m.intents.Probe(service)
 	}
+	for _, service := range batch.FullDatabases {
+		m.intents.NoteRefusedSession(service)
+	}
+	reply.FullDatabases = m.intents.FullDatabases()
 	reply.ClosedLanes, reply.Promotions = m.closedLanes(), m.timelines.Promotions()
 	reply.LastStatements, reply.Floors = m.tail.LastStatements(), m.floors()
 	reply.WantsCallers = m.wantsCallers(gateway)

@@ -19,7 +19,7 @@ type pendingMark struct {
 
 // markIntent takes an accepted intent, and the bits of the databases that must have it.
 func (m *Machine) markIntent(c *wire.Confirmed, databases uint64) {
-	if losses.KeepsMarks(m.log) && c.Pass.Writes() {
+	if losses.KeepsMarks(m.log) && c.Pass.Writes() && !c.Pass.LeavesEarlySteps() { // the other apply writes in all its databases
 		m.keepPendingMark()
 		mark := &m.scratch.mark
 		mark.workflow, mark.row.MarkDatabases, mark.row.MarkIncarnation, mark.row.MarkNumber = c.Workflow, databases, c.Incarnation, c.Number

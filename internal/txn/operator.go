@@ -151,7 +151,7 @@ func (m *Machine) Recover(certain uint64, takenMs, nowMs int64) {
 	m.resources.CacheUnused()
 	m.resources.ForgetAll()
 	m.log.ClockUs += skippedUs
-	m.schedules.Restored()
-	m.passTime()
+	m.schedules.Restored(takenMs)
+	m.passTime(0)
 	m.dispatch.Restored(loss)
 }

@@ -145,3 +145,18 @@ func TestALateLogDoesNotMakeALaneSeemSlow(t *testing.T) {
 		t.Errorf("a lane that needs 2 ms for four intents has a turn of %d µs", turnUs)
 	}
 }
+
+func TestLongRoundTripsDoNotShrinkALanesWindow(t *testing.T) {
+	t.Parallel()
+	for least, shrinks := range map[string]bool{"0s": true, "150ms": false} {
+		w, moving := newWorld(t), 0
+		for i := range 8 {
+			sealMany(w, 40*i, 40+40*i)
+			moving = w.machine.intents.CountMoving()
+			w.playSeam("tick 400ms", "verdicts least="+least)
+		}
+		if moving < 40 != shrinks {
+			t.Errorf("with round trips of %s, the lane has taken %d intents of 40", least, moving)
+		}
+	}
+}

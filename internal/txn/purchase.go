@@ -27,6 +27,9 @@ import (
 // purchasesQueue starts the names of the queues in which seals wait for that.
 const purchasesQueue = "(purchases) "
 
+// maxKeyQueues bounds the keys that have such a queue at one service. The first seal of each is judged after every command.
+const maxKeyQueues = 16
+
 func purchasesOf(seal *wire.Seal) iter.Seq[*wire.Held] {
 	return func(yield func(*wire.Held) bool) {
 		for _, held := range seal.Held {
@@ -132,9 +135,14 @@ func (m *Machine) admitPurchases(t *attempts.Attempt, seal *wire.Seal) *claims.B
 }
 
 // queueForPurchases returns "" if a seal need not wait: because it can be admitted, or because it needs a new hold first.
+//
+// A seal for which its own key's backlog is too long waits in that key's queue. Otherwise:
+//
+//	429s slow one merchant's key, and its seals wait     seals take turns, so those of every other merchant wait behind them
 func (m *Machine) queueForPurchases(t *attempts.Attempt, seal *wire.Seal) (queue string) {
 	var backlogMs int64
 	var service string
+	var rate, slowest rateBacklog
 	turns := m.turnsOf(t, seal)
 	for _, turn := range turns {
 		held := turn.purchase
@@ -144,8 +152,11 @@ func (m *Machine) queueForPurchases(t *attempts.Attempt, seal *wire.Seal) (queue
 		}
 		owed := m.dispatch.Purchases(turn.home, turn.service)
 		if turn.service != service { // otherwise the turn before it has waited for the same backlog
-			service = turn.service
-			backlogMs += max(m.dispatch.BacklogMs(turn.home, service, owed.Owed+m.intents.Purchases(service), turn.requestMs), m.backlogAtRateMs(turns, service))
+			service, rate = turn.service, m.backlogAtRate(turns, turn.service)
+			backlogMs += max(m.dispatch.BacklogMs(turn.home, service, owed.Owed+m.intents.Purchases(service), turn.requestMs), rate.ms)
+			if rate.ownMs > slowest.ownMs {
+				slowest = rate
+			}
 		}
 		spareMs := max(1, freshMs-held.LeadMs-held.RequestMs)
 		mustWait := backlogMs >= spareMs || m.isFailing(owed, held, 2*t.PendingCall(held.Hold).FreshForMs)
@@ -156,24 +167,60 @@ func (m *Machine) queueForPurchases(t *attempts.Attempt, seal *wire.Seal) (queue
 		if turn.home != 0 {
 			name += " in home " + strconv.Itoa(int(turn.home))
 		}
-		// A younger hold fits behind a longer backlog, so seals that did not take turns could keep an old one out for ever.
-		if first := m.claims.FirstInServiceQueue(name); mustWait || first != nil && first.Born < t.Born {
+		switch ownKey := (rateBacklog{service: service, key: turn.rateKey}).queue(); {
+		case m.hasOlderSeal(ownKey, t):
+			queue = ownKey
+		case backlogMs >= spareMs && 2*slowest.ownMs > backlogMs && m.mayHaveQueue(slowest):
+			queue = slowest.queue()
+		case mustWait || m.hasOlderSeal(name, t):
 			queue = name
 		}
 	}
 	return queue
 }
 
-// backlogAtRateMs returns how long a service's purchases need at half of its rate. The other half is for their holds, and for other calls.
-// Owed purchases are not counted by key, so all count as if they had the slowest of the seal's keys.
-func (m *Machine) backlogAtRateMs(turns []turn, service string) int64 {
+// hasOlderSeal has seals take turns. A younger hold fits behind a longer backlog, so otherwise those could keep an old one out for ever.
+func (m *Machine) hasOlderSeal(queue string, t *attempts.Attempt) bool {
+	first := m.claims.FirstInServiceQueue(queue)
+	return first != nil && first.Born < t.Born
+}
+
+// rateBacklog is how long the purchases that are ahead of a seal's need at half of a service's rate. The other half is for their holds, and for other calls.
+type rateBacklog struct {
+	service string
+	key     uint64 // 0 unless all the seal's turns there have one key, with a rate of its own
+	ms      int64
+	ownMs   int64 // the part of ms that is known to be under that key
+}
+
+func keyQueuesOf(service string) string { return purchasesQueue + service + " with key " }
+
+func (b rateBacklog) queue() string { return keyQueuesOf(b.service) + strconv.FormatUint(b.key, 16) }
+
+func (m *Machine) mayHaveQueue(b rateBacklog) bool {
+	return m.claims.HasServiceQueue(b.queue()) || len(slices.Collect(m.claims.ServiceQueuesFrom(keyQueuesOf(b.service)))) < maxKeyQueues
+}
+
+// backlogAtRate counts the purchases of all keys, as if they had the slowest of the seal's, if it has several.
+func (m *Machine) backlogAtRate(turns []turn, service string) rateBacklog {
+	b := rateBacklog{service: service}
 	var intervalUs int64
+	isFirst := m.countsPurchasesByKey()
 	for _, turn := range turns {
-		if turn.service == service {
-			intervalUs = max(intervalUs, m.rates.IntervalUs(service, turn.rateKey, m.log.Settings.LimitsOf(service).GetPerSecond()))
+		if turn.service != service {
+			continue
+		}
+		intervalUs = max(intervalUs, m.rates.IntervalUs(service, turn.rateKey, m.log.Settings.LimitsOf(service).GetPerSecond()))
+		if key := m.rates.CountsAs(service, turn.rateKey); isFirst {
+			b.key, isFirst = key, false
+		} else if key != b.key {
+			b.key = 0
 		}
 	}
-	return 2 * (m.dispatch.OwedPurchases(service) + m.intents.Purchases(service)) * intervalUs / 1000
+	owed, mayBeOwed := m.dispatch.OwedPurchases(service, b.key)
+	intended, mayBeIntended := m.intents.PurchasesUnder(service, b.key)
+	b.ms, b.ownMs = 2*(mayBeOwed+mayBeIntended)*intervalUs/1000, 2*(owed+intended)*intervalUs/1000
+	return b
 }
 
 // isFailing reports whether a service has ended no purchase for a tenth of a lifetime beyond the time that one may take. One purchase

@@ -97,6 +97,9 @@ func (m *Machine) release(run sealedRun, decided []byte) {
 			describeHeld(e, held)
 			m.noteIfHeard(seal, e)
 			m.describeHold(e, t, held)
+			if e.Links.Admitted && m.countsPurchasesByKey() {
+				e.Links.RateKey = held.RateKey
+			}
 			m.resources.OweOpaque(e, m.resourcesOwed(e, held))
 			if call := intents.DecidingCall(seal); chained && chain == 0 && call.GetReferenced() {
 				m.outbox.Reference(call, decided, e)

@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"strings"
@@ -59,7 +60,7 @@ func (w *world) seeDue(gateway string) {
 	reply := w.query(&wire.Query{Body: &wire.Query_DueSchedules{}})
 	for _, due := range reply.DueSchedules.Schedules {
 		now, period := reply.DueSchedules.Now, w.duration(w.settings.Schedules[0].Cron)
-		latest := (time.Duration(now.TimeOfDayMs) * time.Millisecond).Truncate(period)
+		latest := (time.Duration(cmp.Or(due.SinceMs, now.TimeOfDayMs)) * time.Millisecond).Truncate(period)
 		tick := &wire.Tick{Schedule: due.Name, Revision: due.Revision, Now: now, ConfigurationVersion: reply.ConfigurationVersion}
 		if tick.NextMs = (latest + period).Milliseconds(); due.FromMs != 0 {
 			tick.AtMs, tick.Run = latest.Milliseconds(), &api.SubmitRequest{Workflow: fmt.Sprintf("s@%.6g", latest.Hours()), Name: "job", Key: "s"}

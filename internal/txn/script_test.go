@@ -109,6 +109,16 @@ func (w *world) stepCluster(verb string, a arguments) bool {
 		delete(w.gateways, uint64(w.number(a.words[0])))
 	case "grant":
 		w.log(1, &wire.Command{Body: &wire.Command_Grant{Grant: &wire.Grant{Worker: a.words[0]}}}, func(r *wire.Reply) { w.workers[a.words[0]] = r.Lease })
+	case "trips": // trips GATEWAY DATABASE=DURATION ... [times=N]
+		trips := &wire.Trips{}
+		for _, database := range []string{"db", "pg"} {
+			if took := a.named[database]; took != "" {
+				trips.Trips = append(trips.Trips, &wire.Trip{Database: database, MeanUs: w.duration(took).Microseconds()})
+			}
+		}
+		for range max(1, w.number(a.named["times"])) {
+			w.log(uint64(w.number(a.words[0])), &wire.Command{Body: &wire.Command_HeartbeatBatch{HeartbeatBatch: &wire.HeartbeatBatch{Level: wire.Level, Trips: trips}}}, func(*wire.Reply) {})
+		}
 	case "heartbeat":
 		heartbeatBatch := &wire.HeartbeatBatch{Leases: []uint64{w.workers[a.words[0]]}, ClocksUs: []int64{w.machine.log.ClockUs - w.duration(a.named["age"]).Microseconds()}}
 		w.log(1, &wire.Command{Body: &wire.Command_HeartbeatBatch{HeartbeatBatch: heartbeatBatch}}, func(r *wire.Reply) {

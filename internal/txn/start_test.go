@@ -115,3 +115,55 @@ func TestANameWhoseWorkflowsAllMeetAHaltedLaneStaysInItsQueue(t *testing.T) {
 	wantGrants(t, w.playSeam("tick 100ms"), 1, "to try the lane again")
 	wantGrants(t, w.playSeam("j65: runs-on w", "j65: seal"), 34, "once one has committed without the lane")
 }
+
+func TestADirectWorkflowDoesNotWaitForTheSubmissionsThatAStalledLaneHasTurnedAway(t *testing.T) {
+	t.Parallel()
+	w := withWorker(slowLane(t))
+	each(w, 0, 100, "submit j#", "j#: runs-on w")
+	each(w, 0, 70, "j#: put db/j# 1", "j#: seal")
+	each(w, 0, 2, "tick 2s", "heartbeat w")
+	each(w, 70, 100, "j#: uses db", "release j# RETRY by=w")
+	w.playSeam("verdicts", "tick 100ms", "tick 100ms")
+	story := w.playSeam("direct: has timeout=5s", "direct: uses db")
+	if story += each(w, 0, 20, "heartbeat w", "tick 100ms"); !strings.Contains(story, "direct: may use db") {
+		t.Errorf("it waits behind the submissions, which new ones of their name would pass:\n%s", story)
+	}
+}
+
+// timeOutAll has some running submissions time out, and returns what one Take is granted 10 s later.
+func timeOutAll(w *world, count int) string {
+	w.step("take w slots=0")
+	each(w, 0, count, "release j# HUNG by=w")
+	each(w, 0, 10, "heartbeat w", "tick 1s")
+	return w.playSeam("take w slots=1000")
+}
+
+func TestSubmissionsThatTimeOutTogetherRunTogetherUntilTheirLastAttempt(t *testing.T) {
+	t.Parallel()
+	w := withWorker(newWorld(t))
+	each(w, 0, 40, "submit j#")
+	for lost := 1; lost <= 3; lost++ {
+		wantGrants(t, timeOutAll(w, 40), 40, fmt.Sprint("after ", lost, " time-outs"))
+	}
+	wantGrants(t, timeOutAll(w, 40), 1, "before the loss that would park them")
+}
+
+func TestATimeOutInAnOverloadedClusterIsNoLoss(t *testing.T) {
+	t.Parallel()
+	w := withWorker(newWorld(t))
+	each(w, 0, 100, "submit j#")
+	queueFor(w, 300, 300)
+	w.step("release j0 HUNG by=w")
+	if row := w.machine.submissions.Get("j0"); row.Lost != 0 || row.Retries != 1 {
+		t.Errorf("it has lost %d attempts, and is in retry %d", row.Lost, row.Retries)
+	}
+}
+
+func TestStartsGoByALanesRealPaceThoughItsRelayHardlyWaits(t *testing.T) {
+	t.Parallel()
+	w := withWorker(newWorld(t))
+	each(w, 0, 400, "submit j#", "j#: runs-on w")
+	each(w, 0, 400, "j#: put db/j# 1", "j#: seal")
+	each(w, 0, 10, "heartbeat w", "tick 100ms", "verdicts only=1 busy=1ms")
+	wantGrants(t, w.playSeam("submit late"), 0, "with 13 s of seals waiting")
+}

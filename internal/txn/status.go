@@ -27,6 +27,7 @@ func (m *Machine) show(q *wire.Query) *wire.Reply {
 		}
 		if body.Status.GetMembers() {
 			r.Status.Unsettled, r.Status.LacksMarkers = m.unsettledBeforeUpgrade(), m.lacksMarkers()
+			r.Status.Names = cluster.Cut(m.submissions.DescribeNames())
 		}
 	case *wire.Query_WaitedFor:
 		r.WaitedFor = cluster.Cut(m.waitedFor(cluster.PageSize(body.WaitedFor.Limit)))

@@ -155,26 +155,34 @@ func repliesOf(m stateMachine, entry *wire.Entry) []addressed {
 
 // oneByOne lends each command as a part of its own, and wipes it afterwards.
 func oneByOne(parts wire.Parts) wire.Parts {
-	return func(yield func([]*wire.Batch) bool) {
-		for batch := range parts.Batches {
-			for _, c := range batch.Commands {
-				yield([]*wire.Batch{{Gateway: batch.Gateway, Commands: []*wire.Command{c}}})
-				lent := []proto.Message{c, c.Attempt, c.Lookup, c.GetSeal(), c.GetLogCall().GetPendingCall(), c.GetReport(), c.GetReport().GetResult()}
-				for _, a := range c.GetSeal().GetRecords() {
-					lent = append(lent, a, a.Base)
-					for _, op := range a.Ops {
-						lent = append(lent, op)
-					}
-				}
-				for _, held := range c.GetSeal().GetHeld() {
-					lent = append(lent, held)
-				}
-				for _, m := range lent {
-					if m.ProtoReflect().IsValid() {
-						proto.Reset(m)
+	return func(yield func([]*wire.Batch, *wire.Decoder) bool) {
+		for part, lender := range parts {
+			for _, batch := range part {
+				for _, c := range batch.Commands {
+					yield([]*wire.Batch{{Gateway: batch.Gateway, Commands: []*wire.Command{c}}}, lender)
+					if c.GetSeal().GetDecider() == nil { // or its room is wiped once it is free
+						wipeLent(c)
 					}
 				}
 			}
+		}
+	}
+}
+
+func wipeLent(c *wire.Command) {
+	lent := []proto.Message{c, c.Attempt, c.Lookup, c.GetSeal(), c.GetLogCall().GetPendingCall(), c.GetReport(), c.GetReport().GetResult()}
+	for _, a := range c.GetSeal().GetRecords() {
+		lent = append(lent, a, a.Base)
+		for _, op := range a.Ops {
+			lent = append(lent, op)
+		}
+	}
+	for _, held := range c.GetSeal().GetHeld() {
+		lent = append(lent, held)
+	}
+	for _, m := range lent {
+		if m.ProtoReflect().IsValid() {
+			proto.Reset(m)
 		}
 	}
 }
@@ -214,6 +222,7 @@ func (w *world) applyToTwins(machine, twin stateMachine, entry *wire.Entry) []ad
 		encoded[i] = '!'
 	}
 	w.decoder.Reset()
+	w.decoder.WipeFreeRooms()
 	if !slices.EqualFunc(replies, twins, func(a, b addressed) bool { return a.gateway == b.gateway && proto.Equal(a.reply, b.reply) }) {
 		w.t.Fatalf("after %v\nthe machine said %v\nbut its restarted twin %v", entry, replies, twins)
 	}

@@ -12,8 +12,10 @@ A gateway keeps a Watch for 10 s after its request, and the next request took an
 
 ## Fix
 
-A request takes over only a Watch that has no answer yet.
+At first a request took over only a Watch that had no answer yet. That left an answer which was on its way for longer than `outcome_memory`, and a test showed it.
+Now a kept Watch holds no answer at all. It only wakes the request, which logs a Watch of its own. So every answer was given between its request's start and end, whatever the timing.
+That costs one more command for a workflow that outlasts its caller's first request, of 30 s.
 
 ## Test
 
-`TestAKeptWatchDoesNotAnswerForTheNextUseOfItsID`.
+`TestAKeptWatchDoesNotAnswerForTheNextUseOfItsID` and `TestALateAnswerToAKeptWatchIsNotForTheNextUseOfItsID`.

@@ -27,6 +27,12 @@ In all three SDKs a workflow now starts only once the functions are accepted on 
 
 The fix was read in all three SDKs, and its four Python and TypeScript reproductions were run again on a real node, and passed. A Python worker with a hosted function also served about 5,300 submissions while its gateways were being killed, and none failed or was left waiting for a registration. No new attack on a changed contract was made, and the Go worker was not run.
 
+## A stream that had not yet ended
+
+`TestTypeScriptOutdatedWorker` once parked a workflow all the same. A gateway ends an outdated worker's stream only at its next tick, up to 250 ms later. A worker that wakes before that still takes its functions for accepted, so it blames the workflow.
+The gateway now has a workflow tried again if such a worker fails or parks it, whatever the SDK. `TestAWorkerThatHasNotHeardOfANewContractFailsNoWorkflow` fails without that. That this was the failure in CI is inferred: it did not repeat in 33 runs.
+A second reader found no way for that to lose a workflow or repeat it for ever. The submission stays in the log, and the next tick ends the stream on the same condition.
+
 ## Who found it
 
 A reviewer of the SDKs found it at 1ecd375.

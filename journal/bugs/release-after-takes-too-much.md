@@ -13,4 +13,4 @@ Age alone also parted a promise's two transactions. The read locks are the older
 
 **Test.** `TestReleaseAfterSparesWhatNoYesCouldMakeAgain`, and "a release takes both" in `TestEarlyWrites`.
 
-**Cost.** `release_after` does nothing while the log is down, or once the call has its answer. `sluice release` still does.
+**Cost.** `release_after` does nothing while the log is down, or once the call has its answer. `sluice release` still does, [until the apply begins](release-meets-an-apply.md).

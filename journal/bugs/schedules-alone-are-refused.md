@@ -4,7 +4,7 @@
 
 ## Who found it, and how it showed
 
-A model that followed the guides. `config apply` refused the file of docs/scheduling.md until a worker had declared a tool.
+A model that followed the guides. `config apply` refused the file of docs/durable.md until a worker had declared a tool.
 
 ## Cause
 

@@ -19,9 +19,9 @@ import (
 const LostUpdate check.Kind = "lost update"
 
 // Check adds lost updates and the final state to the checks of [check.Unordered].
-// Its Busiest is the record hot.
-func Check(h *history.History, file *workload.Workload, hot string) *check.Verdict {
-	verdict := check.Unordered(h, file)
+// Its Busiest is the record hot. A saga makes its writes at their calls.
+func Check(h *history.History, file *workload.Workload, hot string, saga bool) *check.Verdict {
+	verdict := check.Unordered(h, file, saga)
 	verdict.Busiest.Key = hot
 	all := books{file, map[string]*key{}}
 	var w history.Workflow
@@ -35,6 +35,9 @@ func Check(h *history.History, file *workload.Workload, hot string) *check.Verdi
 		if slices.ContainsFunc(winner.Steps, func(s history.Step) bool { return s.Key == hot && changes(s) }) {
 			verdict.Busiest.Commits = append(verdict.Busiest.Commits, w.End.At)
 		}
+	}
+	for _, change := range h.Changes {
+		all.enterOutsiders(change)
 	}
 	for _, service := range []string{workload.Inventory, workload.Ledger} {
 		for state := range h.Final(service) {
@@ -60,6 +63,7 @@ type key struct {
 	written         map[int64]int // by value, how often it was written less how often replaced
 	added           bool          // it had adds, which leave values that nobody saw
 	blind           bool          // it was overwritten unread, so nothing can be said
+	reset           bool          // an outsider has overwritten it, so its final value says nothing
 }
 
 type books struct {
@@ -103,13 +107,26 @@ func (b books) enter(steps []history.Step) {
 	}
 }
 
+func (b books) enterOutsiders(change history.Change) {
+	switch k := b.key(change.Key); {
+	case change.Unanswered:
+		k.blind = true
+	case change.Refused:
+	case change.Verb == history.Put:
+		k.reset = true
+		k.written[change.Amount]++
+	default:
+		k.expected, k.added = k.expected+change.Signed(), true
+	}
+}
+
 func (b books) judge(verdict *check.Verdict) {
 	for _, name := range slices.Sorted(maps.Keys(b.keys)) {
 		k := b.keys[name]
 		if k.blind {
 			continue
 		}
-		if k.final != k.expected {
+		if k.final != k.expected && !k.reset {
 			verdict.Add(check.FinalState, fmt.Sprintf("%s ends at %d, but every serial order leaves %d", name, k.final, k.expected))
 		}
 		for value, left := range k.written {

@@ -30,9 +30,10 @@ const (
 )
 
 type app struct {
-	worker *saga.Worker
-	root   dbos.Context
-	queues []dbos.Queue
+	worker  *saga.Worker
+	root    dbos.Context
+	queues  []dbos.Queue
+	sources map[string]*dbos.DataSource // by service
 }
 
 // Connect launches DBOS in this process, on the PostgreSQL at addr.
@@ -48,7 +49,12 @@ func Connect(ctx context.Context, worker *saga.Worker, addr string) (saga.Submit
 	if err != nil {
 		return nil, err
 	}
-	a := &app{worker: worker, root: root}
+	a := &app{worker: worker, root: root, sources: map[string]*dbos.DataSource{}}
+	for service, pool := range worker.Pools {
+		if a.sources[service], err = dbos.NewDataSource(root, pool, dbos.WithDataSourceName(service)); err != nil {
+			return nil, err
+		}
+	}
 	dbos.RegisterWorkflow(root, a.run)
 	dbos.RegisterWorkflow(root, a.hold)
 	for i := 0; worker.Locked && i < lockQueues; i++ {
@@ -81,9 +87,20 @@ func (a *app) start(ctx dbos.Context, job saga.Job, options ...dbos.WorkflowOpti
 }
 
 func (a *app) run(ctx dbos.Context, job saga.Job) (saga.Result, error) {
-	return a.worker.Run(ctx, func(name string, step func(context.Context) (saga.Reply, error)) (saga.Reply, error) {
+	engine := saga.Engine{Step: func(name string, step saga.Step) (saga.Reply, error) {
 		return dbos.RunAsStep(ctx, step, dbos.WithStepName(name))
-	}, job.Index)
+	}}
+	if a.worker.Transactions {
+		engine.Transact = func(name string, write saga.Statement) (saga.Reply, error) { return a.transact(ctx, name, write) }
+	}
+	return a.worker.Run(ctx, engine, job.Index)
+}
+
+func (a *app) transact(ctx dbos.Context, name string, write saga.Statement) (saga.Reply, error) {
+	return saga.ReplyOf(dbos.RunAsTransaction(ctx, a.sources[write.Database], func(ctx context.Context, tx dbos.Tx) (value int64, err error) {
+		err = tx.QueryRow(ctx, write.SQL, write.Arguments...).Scan(&value)
+		return value, err
+	}, dbos.WithStepName(name)))
 }
 
 // hold runs when the first of the job's locks is its own.

@@ -107,9 +107,9 @@ func (a *app) submit(ctx context.Context, job saga.Job) (saga.Result, error) {
 }
 
 func (a *app) run(ctx restate.Context, job saga.Job) (saga.Result, error) {
-	return a.worker.Run(ctx, func(name string, step func(context.Context) (saga.Reply, error)) (saga.Reply, error) {
+	return a.worker.Run(ctx, saga.Engine{Step: func(name string, step saga.Step) (saga.Reply, error) {
 		return restate.Run(ctx, func(ctx restate.RunContext) (saga.Reply, error) { return step(ctx) }, restate.WithName(name))
-	}, job.Index)
+	}}, job.Index)
 }
 
 // hold runs when the first of the job's locks is its own.

@@ -17,8 +17,15 @@ import (
 	"sluice/internal/lab/load"
 )
 
-// Engine runs a step and records its result, or returns the recorded one.
-type Engine func(name string, step func(context.Context) (Reply, error)) (Reply, error)
+// Step is a call, or the compensation of one.
+type Step = func(context.Context) (Reply, error)
+
+// Engine records what a workflow does, or returns what it has recorded.
+type Engine struct {
+	Step func(name string, step Step) (Reply, error)
+	// Transact, unless it is nil, makes a write and its record in one transaction.
+	Transact func(name string, write Statement) (Reply, error)
+}
 
 // Reply is a step's recorded result.
 type Reply struct {
@@ -47,15 +54,12 @@ type call struct {
 	Memo    string `json:"memo"`
 }
 
-// undo is a compensation.
-type undo func(context.Context) (Reply, error)
-
 // execution is a [load.Session] on an engine.
 type execution struct {
 	*Worker
 	engine Engine
 	calls  int
-	undos  []undo
+	undos  []func() (Reply, error)
 	held   []call // bookings and mails, which wait until nothing can abort the workflow
 }
 
@@ -86,10 +90,10 @@ func (w *Worker) Run(ctx context.Context, engine Engine, index uint64) (Result, 
 func idOf(index uint64) history.ID { return history.ID(index + 1) }
 
 func (e *execution) Model(ctx context.Context, _ string, think func(context.Context) error) error {
-	if !e.RecordModel {
+	if !e.workload.Durable {
 		return think(ctx)
 	}
-	_, err := e.engine("model", func(ctx context.Context) (Reply, error) { return Reply{}, think(ctx) })
+	_, err := e.engine.Step("model", func(ctx context.Context) (Reply, error) { return Reply{}, think(ctx) })
 	return err
 }
 
@@ -103,20 +107,44 @@ func (e *execution) Call(_ context.Context, tool string, arguments []byte) (load
 	if err := json.Unmarshal(arguments, &c); err != nil {
 		return load.Answer{}, err
 	}
-	reply, err := e.engine(tool, func(ctx context.Context) (Reply, error) { return e.services.do(ctx, c) })
+	reply, err := e.make(c)
 	if err != nil {
 		return load.Answer{}, err
-	}
-	if undo := e.services.undoOf(c, reply); undo != nil {
-		e.undos = append(e.undos, undo)
 	}
 	waits := []load.Wait{{Answered: true, Reported: reply.Waited}}
 	return load.Answer{Value: []byte(reply.Value), Refused: reply.Refused, Waits: waits}, nil
 }
 
+// make notes the call's compensation, if it needs one.
+func (e *execution) make(c call) (Reply, error) {
+	statement, writes, inDatabase := e.Pools.statementOf(c)
+	switch {
+	case !inDatabase:
+		reply, err := e.engine.Step(c.tool, func(ctx context.Context) (Reply, error) { return e.services.do(ctx, c) })
+		if undo := e.services.undoOf(c, reply); undo != nil {
+			e.undos = append(e.undos, func() (Reply, error) { return e.engine.Step("undo", undo) })
+		}
+		return reply, err
+	case !writes:
+		return e.engine.Step(c.tool, e.Pools.Step(statement))
+	}
+	reply, err := e.write(c.tool, statement)
+	if !reply.Refused {
+		e.undos = append(e.undos, func() (Reply, error) { return e.write("undo", reversalOf(c, reply)) })
+	}
+	return reply, err
+}
+
+func (e *execution) write(name string, statement Statement) (Reply, error) {
+	if e.engine.Transact == nil {
+		return e.engine.Step(name, e.Pools.Step(statement))
+	}
+	return e.engine.Transact(name, statement)
+}
+
 func (e *execution) compensate() (waited time.Duration, err error) {
 	for _, undo := range slices.Backward(e.undos) {
-		reply, err := e.engine("undo", undo)
+		reply, err := undo()
 		if err != nil {
 			return 0, err
 		}
@@ -132,7 +160,7 @@ func (e *execution) release() (waited time.Duration, err error) {
 		for pair := range slices.Chunk(references, 2) {
 			c.arguments = []byte(strings.ReplaceAll(string(c.arguments), pair[0], pair[1]))
 		}
-		reply, err := e.engine(c.tool, func(ctx context.Context) (Reply, error) { return e.services.release(ctx, c) })
+		reply, err := e.engine.Step(c.tool, func(ctx context.Context) (Reply, error) { return e.services.release(ctx, c) })
 		if err != nil {
 			return 0, fmt.Errorf("%s: %w", c.tool, err)
 		}

@@ -67,25 +67,30 @@ func (s *services) do(ctx context.Context, c call) (Reply, error) {
 }
 
 // undoOf returns the compensation of a call that was so answered, or nil if it needs none.
-func (s *services) undoOf(c call, reply Reply) undo {
-	var reverse change
+func (s *services) undoOf(c call, reply Reply) Step {
 	switch {
 	case reply.Refused:
 		return nil
 	case c.tool == "charge" || c.tool == "credit":
 		return func(ctx context.Context) (Reply, error) { return s.enter(ctx, "/reversals", c) }
-	case c.tool == "reserve":
-		reverse = add(c.Qty)
-	case c.tool == "restock":
-		reverse = add(-c.Qty)
-	case c.tool == "put":
-		// Taking back the difference, unlike restoring the old value, keeps what others added since.
-		replaced, _ := strconv.ParseInt(reply.Value, 10, 64) // update wrote it
-		reverse = add(replaced - c.Value)
-	default:
-		return nil
+	case c.tool == "reserve" || c.tool == "restock" || c.tool == "put":
+		return func(ctx context.Context) (Reply, error) {
+			return s.inventory.update(ctx, c.Key, add(takenBack(c, reply)))
+		}
 	}
-	return func(ctx context.Context) (Reply, error) { return s.inventory.update(ctx, c.Key, reverse) }
+	return nil
+}
+
+// takenBack returns the add that undoes a write to a record. Unlike restoring the old value, that keeps what others added since.
+func takenBack(c call, reply Reply) int64 {
+	switch c.tool {
+	case "reserve":
+		return c.Qty
+	case "restock":
+		return -c.Qty
+	}
+	replaced, _ := strconv.ParseInt(reply.Value, 10, 64) // a put is answered with that
+	return replaced - c.Value
 }
 
 func (s *services) enter(ctx context.Context, path string, c call) (Reply, error) {

@@ -23,14 +23,14 @@ const grace = 2 * time.Minute
 type Options struct {
 	// Locked has a workflow lock all its records before its first step, until it ends.
 	Locked bool
-	// RecordModel makes each model pause a recorded step, so that a recovered workflow does not ask
-	// its model again. That doubles the steps. Sluice records no model step, so it is off by default.
-	RecordModel bool
+	// Transactions has an engine that can do so record each write in the transaction that makes it.
+	Transactions bool
 }
 
 // Worker is the one process that submits a run's workflows and executes their steps.
 type Worker struct {
 	Options
+	Pools    Pools
 	workload *workload.Workload
 	seed     uint64
 	services *services
@@ -56,6 +56,17 @@ func Supports(w *workload.Workload) error {
 	if len(w.Faults) > 0 {
 		return errors.New("faults are not played on the peers")
 	}
+	if w.HasStandby(workload.Inventory) || w.HasStandby(workload.Ledger) {
+		return errors.New("the peers' databases have no standbys")
+	}
+	if len(w.Outsiders) > 0 && len(w.Databases()) < 2 {
+		return errors.New("the peers can share only databases with outsiders")
+	}
+	for _, space := range w.Keys {
+		if space.SoleWriter {
+			return fmt.Errorf("keys.%s: the peers have no table for sole_writer", space.Name)
+		}
+	}
 	for name, service := range w.Services {
 		if service.Dedupe != workload.DedupeKey || service.Reject > 0 {
 			return fmt.Errorf("services.%s: the peers need idempotency keys, and take no holds", name)
@@ -69,9 +80,10 @@ func Supports(w *workload.Workload) error {
 	return nil
 }
 
-// NewWorker returns a worker that calls the stubs at urls, and writes its history to log.
-func NewWorker(w *workload.Workload, seed uint64, urls map[string]string, log *history.WorkerLog, options Options) *Worker {
-	return &Worker{Options: options, workload: w, seed: seed, services: newServices(w, urls), log: log}
+// NewWorker returns a worker that finds the services at urls, and writes its history to log.
+func NewWorker(ctx context.Context, w *workload.Workload, seed uint64, urls map[string]string, log *history.WorkerLog, options Options) (*Worker, error) {
+	pools, err := newPools(ctx, w, urls)
+	return &Worker{Options: options, Pools: pools, workload: w, seed: seed, services: newServices(w, urls), log: log}, err
 }
 
 // Generate submits each arrival at its time, open loop, and returns when all have ended.

@@ -29,8 +29,10 @@ CREATE TRIGGER refuse BEFORE UPDATE ON records_money FOR EACH ROW WHEN (NEW.valu
 // A fenceClause is a program that reads 10, and adds 1 while another workflow's P is in the lane. Then it does its own operations.
 type fenceClause struct {
 	name, then string
-	accepted   bool   // that P
-	seen       string // by each run. A run that has come to the end of its script has a "." after its value
+	first      []string // operations before the read
+	unseenRuns int      // which end before they show anything
+	accepted   bool     // that P
+	seen       string   // by each run. A run that has come to the end of its script has a "." after its value
 	clause
 }
 
@@ -47,9 +49,11 @@ var fence = []fenceClause{
 	{name: "no call is undone", then: byRun(chargeA, "", chargeA), seen: "10. P. 10."},
 	{name: "nothing new is read", then: byRun("", `["get","products","K"]`, ""), seen: "10. P 10."},
 	{name: "no snapshot is taken", then: byRun("", `["snapshot",[["get","products","K"]]]`, ""), seen: "10. P 10."},
+	{name: "nor replayed", first: []string{byRun("", `["wait"]`, ""), `["snapshot",[]]`}, then: chargeA, seen: "10. 10.", unseenRuns: 1},
 	{name: "nobody is asked", then: byRun("", `["pause","why?"]`, ""), seen: "10. P 10.", clause: clause{submitTo: "play"}},
 	{name: "a decline on a refused value reaches nobody", then: byRun("", `["raise"]`, ""), seen: "10. P 10."},
 	{name: "nor does a deliberate no", then: byRun("", `["fail"]`, ""), seen: "10. P 10.", clause: clause{submitTo: "play"}},
+	{name: "nor an exit", then: byRun("", `["quit"]`, ""), seen: "10. P 10."},
 	{name: "nor a broken rule", then: byRun("", `["keep"], ["function",[["kept",["delete","money","K"]]]]`, ""), seen: "10. P 10."},
 	{
 		name: "a decline counts once its value has committed", accepted: true, then: byRun("", `["raise"]`), seen: "10. P",
@@ -82,16 +86,16 @@ func playTheFence(t *testing.T, command []string) {
 			r.t = t
 			p := &performance{runner: r, rig: rig, shop: shop, client: c, key: fmt.Sprintf("key%03d", i)}
 			p.play(f.on(db, gate))
-			equal(t, "what the runs saw", p.valuesSeen(), f.seen)
+			equal(t, "what the runs saw", p.valuesSeen(len(f.first)), f.seen)
 		})
 	}
 }
 
 func (f fenceClause) on(db *pgtest.Database, gate *pgtest.Gate) clause {
 	c, ended := f.clause, make(chan error, 1)
-	c.script = `[["get","money","K"], ["show"], ["wait"], ["add","K",1], ` + f.then + `, ["show"]]`
+	c.script = `[` + strings.Join(append(f.first, ""), ",") + `["get","money","K"], ["show"], ["wait"], ["add","K",1], ` + f.then + `, ["show"]]`
 	if c.submitTo == "" {
-		c.repairs = strings.Count(f.seen, " ")
+		c.repairs = strings.Count(f.seen, " ") + f.unseenRuns
 	}
 	if c.stored == nil {
 		c.stored = records{"money/K": map[bool]string{true: fmt.Sprint(pending + 1), false: "11"}[f.accepted]}
@@ -122,10 +126,10 @@ func (p *performance) putPending(beforeCommit func()) error {
 	return err
 }
 
-func (p *performance) valuesSeen() (seen string) {
+func (p *performance) valuesSeen(skipped int) (seen string) {
 	for _, answers := range p.shown {
-		if len(answers) == 1 {
-			value, _ := json.Marshal(answers[0])
+		if len(answers) == skipped+1 {
+			value, _ := json.Marshal(answers[skipped])
 			seen += " " + string(value)
 		} else {
 			seen += "."

@@ -164,3 +164,7 @@ func TestPythonWithdrawnSettingBesideAFunction(t *testing.T) {
 	t.Parallel()
 	withdrawSetting(t, python, "../python/tests/withdrawn_setting.py", "sibling")
 }
+
+func TestPythonMoney(t *testing.T) {
+	testMoneyWith(t, python, "-m", "pytest", "-q", "-p", "no:cacheprovider", "../python/tests/money.py")
+}

@@ -37,3 +37,23 @@ func TestPythonSessionsAsTools(t *testing.T) {
 	suite.Env = append(os.Environ(), "SLUICE_GATEWAY="+rig.GatewayList(), "ENGINE_URL=postgresql+psycopg://"+address)
 	must(t, suite.Run())
 }
+
+func TestPythonALostSessionCallIsNotUndone(t *testing.T) {
+	t.Parallel()
+	_, address, _ := strings.Cut(startDatabase(t), "://")
+	rig := Start(t, Build(t, "sluice/cmd/sluice"), "runtime.lease = '1m'")
+	program := exec.CommandContext(t.Context(), python, "../python/tests/restored_session.py")
+	var left strings.Builder
+	program.Stdout, program.Stderr = &left, t.Output()
+	program.Env = append(os.Environ(), "SLUICE_GATEWAY="+rig.GatewayList(), "ENGINE_URL=postgresql+psycopg://"+address)
+	stop, err := program.StdinPipe()
+	must(t, err)
+	must(t, program.Start())
+	Await(t, "a parked undo", func() bool {
+		parked, _ := rig.Operate(t, "parked")
+		return strings.Contains(parked, "no record of the call")
+	})
+	must(t, stop.Close())
+	must(t, program.Wait())
+	equal(t, "the points", strings.TrimSpace(left.String()), "500")
+}

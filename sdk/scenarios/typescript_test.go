@@ -194,3 +194,5 @@ func TestTypeScriptWithdrawnSettingBesideAFunction(t *testing.T) {
 	t.Parallel()
 	withdrawSetting(t, "node", compiled(t, "withdrawn_setting.js"), "sibling")
 }
+
+func TestTypeScriptMoney(t *testing.T) { testMoneyWith(t, "node", compiled(t, "money.test.js")) }

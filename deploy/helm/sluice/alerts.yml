@@ -115,6 +115,18 @@ groups:
         annotations:
           summary: "A deciding call has kept its rows reserved for {{ $value | humanizeDuration }}, and may stop vacuum. See `sluice status`."
           runbook: docs/runbooks.md#a-promise-stays-open
+      - alert: SluiceSubmissionsLate
+        expr: max by (name) (sluice_oldest_due_submission_seconds) > 300
+        for: 1m
+        annotations:
+          summary: "A submitted {{ $labels.name }} has been due for {{ $value | humanizeDuration }}. See `sluice status`."
+          runbook: docs/runbooks.md#submissions-are-late
+      - alert: SluiceNoFreeSlots
+        expr: max by (name) (sluice_free_slots) == 0 and max by (name) (sluice_oldest_due_submission_seconds) > 0
+        for: 5m
+        annotations:
+          summary: "No worker has a slot for {{ $labels.name }}, of which some are due. See `sluice status`."
+          runbook: docs/runbooks.md#submissions-are-late
       - alert: SluiceSubmissionsParked
         expr: max(sluice_parked_submissions) > 0
         annotations:

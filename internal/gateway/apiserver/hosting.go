@@ -26,6 +26,16 @@ func (h *hosting) heard() {
 
 func (h *hosting) runsUnkeyed() bool { return h.host != nil && h.host.RunsUnkeyed() }
 
+// excuseOutdated has a workflow tried again if its worker cannot yet know why its calls have failed. Otherwise:
+//
+//	a worker stalls, and a contract is replaced     it wakes before its stream ends     its old arguments park sound workflows
+func (h *hosting) excuseOutdated(r *api.Release) {
+	blamesTheWorkflow := r.Kind == api.Release_FAIL || r.Kind == api.Release_RAISED || r.Kind == api.Release_PARK
+	if blamesTheWorkflow && h.host != nil && h.host.IsOutdated() {
+		r.Kind = api.Release_RETRY
+	}
+}
+
 func (h *hosting) end() {
 	if h.host != nil {
 		h.host.End()
@@ -71,9 +81,12 @@ func (st *stream) register(host *workerdriver.Host, r *api.Register) error {
 		if err := st.declare(r); err != nil {
 			return err
 		}
+		for i, d := range declared {
+			declared[i] = d.Under(st.gateway.Catalog())
+		}
 		host.Offer(declared, r.Slots)
 		tools, err := st.gateway.LogOffers(st.ctx)
-		if err != nil || !catalog.MergeDeclarations(tools.Declarations, r.Declarations, false).Changed {
+		if err != nil || !catalog.MergeDeclarations(tools.Declarations, catalog.Beside(tools.Declarations, r.Declarations), false).Changed {
 			return err
 		}
 		host.Offer(nil, 0)
@@ -154,6 +167,9 @@ func mayDeclare(caller *auth.Caller, declaration *api.Declaration, d catalog.Dec
 		if other := d.Unversioned(); !caller.MayOffer(other) {
 			return api.Errorf(api.Error_INVALID, "%.100q is also the name of a version of %.100q, which token %s may not offer: "+
 				"add that to its offers, or rename the function", d.Name, other, caller.Name)
+		}
+		if len(declaration.GetTool().GetAddedArguments()) > 0 {
+			return api.Errorf(api.Error_INVALID, "%.100q has added_arguments, which only the cluster sets", d.Function)
 		}
 		for _, resource := range declaration.GetTool().GetResources() {
 			if !caller.MayName(resource) {

@@ -67,7 +67,7 @@ func describeLostWrites(tools *catalog.Catalog, database string, lost *wire.Conf
 	for _, step := range steps.Steps {
 		var payload wire.Payload
 		switch owner := tools.ServiceOf(step.Route()); {
-		case owner != database && slices.Contains(slices.Concat(lost.Databases, lost.Others), owner):
+		case owner != database && slices.Contains(slices.Concat(lost.Databases, lost.Others), owner), lost.Pass.LeavesToOtherApply(step.Reservation):
 		case step.Op != nil && record.Writes(step.Op):
 			writes = append(writes, describeWrite(step.Resource, step.Op))
 		case step.Op == nil && step.Result == nil && payload.UnmarshalVT(step.Payload) == nil:
@@ -87,10 +87,14 @@ type describedWrite struct {
 	Resource string          `json:"resource"`
 	Op       string          `json:"op"`
 	Field    string          `json:"field,omitempty"`
-	Amount   int64           `json:"amount,omitempty"`
+	Amount   json.Number     `json:"amount,omitempty"`
 	Value    json.RawMessage `json:"value,omitempty"`
 }
 
 func describeWrite(resource string, op *wire.Op) describedWrite {
-	return describedWrite{resource, strings.ToLower(op.Kind.String()), op.Field, op.Delta, op.Value}
+	write := describedWrite{Resource: resource, Op: strings.ToLower(op.Kind.String()), Field: op.Field, Value: op.Value}
+	if op.Delta != 0 {
+		write.Amount = json.Number(record.FormatUnits(op.Delta, op.Scale))
+	}
+	return write
 }

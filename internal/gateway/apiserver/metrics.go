@@ -36,6 +36,10 @@ func (clusterMetrics) Describe(chan<- *prometheus.Desc) {}
 func (c clusterMetrics) Collect(out chan<- prometheus.Metric) {
 	s := c.statusWithMembers(context.Background(), &api.GetStatusRequest{Members: true})
 	m := samples{out: out}
+	for _, trip := range c.gateway.Relay.Trips() {
+		samples{out, prometheus.Labels{"service": trip.Database}}.put(prometheus.GaugeValue, "gateway_database_trip_seconds",
+			"The mean round trip of its latest loads from a database. A lane goes to the gateway for which that is much the shortest.", float64(trip.MeanUs)/1e6)
+	}
 	m.gauge("leader", "The leader's id, or 0 if this gateway reaches none.", s.Leader)
 	var leaders uint64
 	for _, r := range s.Replicas {
@@ -79,6 +83,11 @@ func (c clusterMetrics) Collect(out chan<- prometheus.Metric) {
 	m.counter("dropped_signals_total", "Early signals for which no stage came.", s.DroppedSignals)
 	m.gauge("workers", "Workers with a lease.", uint64(s.Workers))
 	m.gauge("gateways", "Gateways with a relay's lease.", uint64(s.Gateways))
+	for _, n := range s.Names {
+		m := samples{out, prometheus.Labels{"name": n.Name}}
+		m.put(prometheus.GaugeValue, "oldest_due_submission_seconds", "How long a name's oldest due submission has waited for a worker, or 0.", float64(n.GetOldestDueMs())/1000)
+		m.gauge("free_slots", "Those of the workers that offer a name. A worker's slots serve all its names.", n.FreeSlots)
+	}
 	for _, service := range s.Services {
 		m := samples{out, prometheus.Labels{"service": service.Name}}
 		m.gauge("outbox_owed", "Effects and compensations that a service is owed.", service.Owed)

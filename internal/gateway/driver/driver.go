@@ -31,6 +31,14 @@ type Obstructed interface {
 	Obstacle() string
 }
 
+// Limited is a driver whose service allows all gateways together only so many sessions. Neither method waits.
+type Limited interface {
+	// TakeRefusal reports whether it has lacked a session since it was last asked.
+	TakeRefusal() bool
+	// MakeRoom says that some service is full, and whether that is its own.
+	MakeRoom(isFull bool)
+}
+
 // Unsupported refuses what a kind of service cannot do, and what the catalog
 // therefore lets nobody configure. A driver embeds it.
 type Unsupported struct{}

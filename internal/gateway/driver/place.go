@@ -15,6 +15,10 @@ type Place interface {
 	Shares(line.Row) bool
 	// Take lets others follow the batch's first intents, which use nothing but some rows. None starts before the batch is committing, unless `worth` intents wait.
 	Take(intents, worth int, uses func(line.Row) bool)
+	// Next waits for a follower's next move, for at most a time, and gives way once the batches ahead have stood still for as long.
+	// It returns the intents that the follower takes with its move, which come after all that it has.
+	// They are ordinary ones, on the batch's databases and above its floors. It may leave them to another batch all the same.
+	Next(ctx context.Context, work line.Work, most time.Duration) (line.Move, []Intent)
 	// Reach says how far the batch has got, and how many intents it now means to decide.
 	Reach(stage line.Stage, intents int)
 	// Await waits until the batch ahead has reached a stage, for at most a time, and returns that batch's stage.
@@ -36,6 +40,11 @@ func (Alone) Shares(line.Row) bool { return false }
 
 // Take implements Place.
 func (Alone) Take(int, int, func(line.Row) bool) {}
+
+// Next implements Place.
+func (Alone) Next(context.Context, line.Work, time.Duration) (line.Move, []Intent) {
+	return line.Turn, nil
+}
 
 // Reach implements Place.
 func (Alone) Reach(line.Stage, int) {}

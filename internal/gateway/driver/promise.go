@@ -26,9 +26,16 @@ type Pass struct {
 	Guarded bool // the databases of its late writes also keep their schemas
 	// Prepares says that it has early steps.
 	Prepares bool
+	// LateFirst says that it has two applies. The first makes only the late steps. The second has LateMade, and commits only the early ones.
+	LateFirst, LateMade bool
+	// Commits says of a RELEASE that an operator has made its writes, so it is refused while any of those are still prepared.
+	Commits bool
 	// AtLevel5 says that the upgrade is not finished, so the guard and the pins of release 0.4.0 will do.
 	AtLevel5 bool
 }
+
+// LeavesEarlySteps reports whether the pass is the first of two applies.
+func (p Pass) LeavesEarlySteps() bool { return p.Kind == wire.Pass_APPLY && p.LateFirst && !p.LateMade }
 
 // LostPromises is those of a cluster's promises that restores have cut off. Their rows stay reserved until an operator has settled them (I47).
 type LostPromises struct {
@@ -56,12 +63,29 @@ type Promiser interface {
 	CountPromises(ctx context.Context, deadline time.Time, cluster string, first, before uint64) (uint64, Answer)
 }
 
+// Rest is what a promise writes apart from one database's early steps. Each value may include those before it.
+type Rest int
+
+// The values of Rest.
+const (
+	NothingElse Rest = iota
+	OtherDatabases
+	LateWrites
+)
+
+// LateStep is a step that reserves a row.
+type LateStep struct {
+	Step
+	Database Driver // that has the row
+}
+
 // Preparer is a Promiser that makes a promise's early steps in a prepared transaction, which only the log's word ends (I53).
 type Preparer interface {
 	// Prepare takes this database's steps, which have no Reservation. It accepts them once they are durably prepared, by this request or
 	// by any other, or have committed. It needs no grant, and may run at any time. After any other verdict they may be prepared all the same.
-	// With outlast, what they have only read stays locked after their commit, until the promise's APPLY has committed in every database.
-	Prepare(ctx context.Context, deadline time.Time, intent *Intent, outlast bool) *wire.Verdict
+	// What they have read stays locked until the rest of the promise has committed too. If only late_first allows that, the readiness says so.
+	// It is busy unless the database has the floor, since no lane looks at these steps again.
+	Prepare(ctx context.Context, deadline time.Time, intent *Intent, floor Floor, rest Rest) *wire.Verdict
 	// Leftovers lists a cluster's promises of which the database has had something for longer than a lane needs to end it. It reports whether
 	// the log should be asked about them.
 	Leftovers(ctx context.Context, deadline time.Time, cluster string) (promises []uint64, due bool)

@@ -20,8 +20,10 @@ type Stage int
 const (
 	Sent       Stage = iota // its driver has yet to say which intents it takes
 	Taken                   // it has said so, and which rows those use
-	Begun                   // its transactions have begun, and it has its own rows
+	Begun                   // its transactions have begun
+	Locked                  // it has the lane's row
 	Committing              // it has all its locks, and its COMMIT is leaving
+	Committed               // that has returned
 	Decided                 // all the intents that it took have verdicts
 	Broken                  // it will not end as it has said, so nothing behind it counts
 )
@@ -34,16 +36,18 @@ type Place struct {
 	After uint64 // the number before its first intent's
 
 	stage Stage
+	since time.Time // it has reached that
+	timed bool      // it has said when its COMMIT returned
 	taken int
 	worth int // see Take
 	uses  func(Row) bool
 	ahead *Place // until that leaves
-	// sharing has the uses of the batches that were in flight when it joined. It is empty unless it follows one.
+	// sharing has the uses of the batches that were in flight when it joined, or else of the last. It is empty unless it follows.
 	sharing   []func(Row) bool
 	dismissed bool // a batch ahead has broken
 }
 
-// Follows reports whether a batch was in flight when this one joined. That stands until it leaves.
+// Follows reports whether the batch is a follower. That stands until it leaves.
 func (p *Place) Follows() bool { return len(p.sharing) > 0 }
 
 // Shares reports whether one of those uses a row. That too stands until it leaves.
@@ -65,6 +69,10 @@ func (p *Place) Ahead() Stage {
 // Line is a lane's batches in flight. Its zero value is empty.
 type Line struct {
 	places    []*Place
+	lastUses  func(Row) bool // of the batch that has last left, if that ended as it had said
+	lastWorth int
+	pace
+	moved     time.Time     // when a batch that has had its turn last got further
 	rest      time.Duration // after the next follower that fails
 	restUntil time.Time
 }
@@ -75,13 +83,17 @@ func (l *Line) Len() int { return len(l.places) }
 // Last returns the number of the last intent that the batches have taken. It is not ok unless a batch could follow them.
 func (l *Line) Last() (number uint64, ok bool) {
 	last := l.places[len(l.places)-1]
-	return last.After + uint64(last.taken), Taken <= last.stage && last.stage <= Committing && !last.dismissed
+	return last.After + uint64(last.taken), Taken <= last.stage && last.stage <= Committed && !last.dismissed
 }
 
-// IsWorthFollowing reports whether a batch should start now, behind a Last that is ok. depth bounds the batches.
+// IsWorthFollowing reports whether a follower should start now, behind a Last that is ok. depth bounds the batches.
+// In an empty line it follows the batch that has left, which is worth it only while the lane pauses.
 func (l *Line) IsWorthFollowing(waiting, depth int, now time.Time) bool {
 	if len(l.places) >= depth || now.Before(l.restUntil) && l.restUntil.Sub(now) <= longestRest { // or the clock was set back
 		return false
+	}
+	if len(l.places) == 0 {
+		return l.lastUses != nil && waiting >= l.lastWorth
 	}
 	worth := 0
 	for _, p := range l.places {
@@ -92,13 +104,16 @@ func (l *Line) IsWorthFollowing(waiting, depth int, now time.Time) bool {
 	return waiting >= max(1, worth)
 }
 
-// Join adds a batch. Into an empty line it must bring all the lane's intents. Otherwise:
+// Join adds a batch, which must follow unless the line is empty. One that does not follow must bring all the lane's intents. Otherwise:
 //
 //	two batches commit, and their answers are lost     the first is sent again alone, and the database seems to be ahead of the log
-func (l *Line) Join(after uint64) *Place {
+func (l *Line) Join(after uint64, follows bool) *Place {
 	p := &Place{After: after}
 	for _, ahead := range l.places {
 		p.ahead, p.sharing = ahead, append(p.sharing, ahead.uses)
+	}
+	if follows && len(l.places) == 0 { // the rows that the last batch has used are likely to be popular
+		p.sharing = append(p.sharing, l.lastUses)
 	}
 	l.places = append(l.places, p)
 	return p
@@ -113,14 +128,21 @@ func (l *Line) Take(p *Place, intents, worth int, uses func(Row) bool) {
 }
 
 // Reach moves a batch that has taken intents, of which it now means to decide so many. It is the only change of stage.
-func (l *Line) Reach(p *Place, stage Stage, intents int) {
+func (l *Line) Reach(p *Place, stage Stage, intents int, now time.Time) {
 	if p.stage == Sent && stage < Decided {
 		return
 	}
 	if intents != p.taken && l.HasFollowers(p) || intents == 0 {
 		stage = Broken
 	}
-	if p.stage, p.taken = max(p.stage, stage), intents; p.stage == Broken {
+	if stage > p.stage {
+		l.note(p.stage, stage, now.Sub(p.since))
+		p.stage, p.since, p.timed = stage, now, p.timed || stage == Committed
+		if Locked <= stage && stage <= Decided {
+			l.moved = now
+		}
+	}
+	if p.taken = intents; p.stage == Broken {
 		for _, behind := range l.places[slices.Index(l.places, p)+1:] {
 			behind.dismissed = true
 		}
@@ -129,7 +151,7 @@ func (l *Line) Reach(p *Place, stage Stage, intents int) {
 
 // End follows a batch's request.
 func (l *Line) End(p *Place, verdicts int, now time.Time) {
-	l.Reach(p, Decided, verdicts)
+	l.Reach(p, Decided, verdicts, now)
 	switch {
 	case !p.Follows() || p.dismissed:
 	case verdicts > 0:
@@ -147,6 +169,9 @@ func (l *Line) MayReport(p *Place) (now, dismissed bool) { return l.places[0] ==
 
 // Leave follows the report, or the dismissal, of a batch that has ended.
 func (l *Line) Leave(p *Place) {
+	if l.lastUses, l.lastWorth = p.uses, p.worth; p.stage != Decided || p.dismissed {
+		l.lastUses = nil
+	}
 	p.ahead, p.sharing = nil, nil // or a line that is never empty would keep all its batches in memory
 	l.places = slices.DeleteFunc(l.places, func(other *Place) bool { return other == p })
 	for _, other := range l.places {

@@ -10,7 +10,7 @@ import (
 func TestALineThatIsNeverEmptyForgetsItsOldBatches(t *testing.T) {
 	var l Line
 	join := func(after uint64) *Place {
-		p := l.Join(after)
+		p := l.Join(after, after > 0)
 		l.Take(p, 1, 1, func(Row) bool { return p.After > 0 }) // as a driver's rows lead back to their batch
 		return p
 	}

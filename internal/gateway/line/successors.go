@@ -59,7 +59,7 @@ func average(mean, sample time.Duration) time.Duration {
 	return mean + (sample-mean)/8
 }
 
-// Start follows the start of a batch.
+// Start follows the start of a batch that is alone, or the closing of a follower.
 func (s *Successors) Start() { s.come = 0 }
 
 // Commit takes the crowds of a batch whose COMMIT is leaving, apart from those whose successors have come.
@@ -72,8 +72,14 @@ func (s *Successors) Commit(crowds []Crowd, started, now time.Time) {
 	}
 }
 
-// Pause returns how long the next batch should wait at most, which may be 0.
-func (s *Successors) Pause(waiting int, now time.Time) (pause time.Duration) {
+// Pause is how long the next turn should wait. Its zero value is none.
+type Pause struct {
+	Most time.Duration
+	Due  time.Duration // when it is likely to end, or 0 if that time has passed
+}
+
+// Pause is told for how long that turn would be in a successor's way.
+func (s *Successors) Pause(waiting int, turnTakes time.Duration, now time.Time) (pause Pause) {
 	longest, patience := s.come, min(max(patientFor*s.batch, shortestPatience), longestPatience)
 	s.expected = slices.DeleteFunc(s.expected, func(e successor) bool {
 		lost := now.Sub(e.since).Abs() > patience
@@ -85,21 +91,21 @@ func (s *Successors) Pause(waiting int, now time.Time) (pause time.Duration) {
 		return lost
 	})
 	if waiting >= behindFrom || now.Before(s.restUntil) && s.restUntil.Sub(now) <= restAfterMisses {
-		return 0
+		return Pause{}
 	}
 	for i := range s.expected {
 		e := &s.expected[i]
 		// How soon it must be due, and how late it may be.
-		near, late := s.batch*3/4, s.usual
+		near, late := max(s.batch*3/4, turnTakes), s.usual
 		if e.Seals <= s.come {
 			near, late = s.usual/4, s.usual/4
 		}
 		due := e.since.Add(s.usual).Sub(now)
 		if left := min(due+late, patience-now.Sub(e.since)); 2*e.Seals >= longest && due <= near && left > 0 {
-			pause, e.awaited = max(pause, left), true
+			pause, e.awaited = Pause{Most: max(pause.Most, left), Due: max(pause.Due, due)}, true
 		}
 	}
-	return min(pause, patience) // the clock may have been set back
+	return Pause{Most: min(pause.Most, patience), Due: min(pause.Due, patience)} // the clock may have been set back
 }
 
 func (s *Successors) miss(now time.Time) {

@@ -37,7 +37,7 @@ func TestALanePausesOnlyForACrowdedRowsSuccessor(t *testing.T) {
 		"beside that of a more crowded row":           {after(expecting(x, y), x), 1, 12 * ms, 3 * ms},
 		"beside that of a row with twice as long one": {after(expecting(x, Crowd{"y", 4}), x), 1, 12 * ms, 0},
 	} {
-		if got := c.Pause(c.waiting, start.Add(c.at)); got != c.want {
+		if got := c.Pause(c.waiting, 0, start.Add(c.at)).Most; got != c.want {
 			t.Errorf("for a successor %s, it pauses for %v and not %v", name, got, c.want)
 		}
 	}
@@ -46,8 +46,14 @@ func TestALanePausesOnlyForACrowdedRowsSuccessor(t *testing.T) {
 func TestALaneWaitsLongerForASuccessorIfItsBatchesAreSlow(t *testing.T) {
 	s := &Successors{usual: 35 * ms}
 	s.Commit([]Crowd{{"x", 9}}, start.Add(-20*ms), start)
-	if pause := s.Pause(1, start.Add(32*ms)); pause != 28*ms {
+	if pause := s.Pause(1, 0, start.Add(32*ms)).Most; pause != 28*ms {
 		t.Fatalf("it pauses for %v", pause)
+	}
+}
+
+func TestALanePausesSoonerIfATurnWouldLongBeInTheWay(t *testing.T) {
+	if pause := expecting(Crowd{"x", 9}).Pause(1, 15*ms, start); pause != (Pause{Most: 24 * ms, Due: 12 * ms}) {
+		t.Fatalf("got %+v", pause)
 	}
 }
 
@@ -55,9 +61,9 @@ func TestALaneStopsPausingForSuccessorsThatDoNotCome(t *testing.T) {
 	s, now := expecting(), start
 	pauses := func() bool {
 		s.Commit([]Crowd{{"x", 9}}, now.Add(-8*ms), now)
-		pause := s.Pause(1, now.Add(10*ms))
+		pause := s.Pause(1, 0, now.Add(10*ms)).Most
 		now = now.Add(2 * shortestPatience)
-		s.Pause(1, now)
+		s.Pause(1, 0, now)
 		return pause > 0
 	}
 	for i := range maxMisses + 1 {

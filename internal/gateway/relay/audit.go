@@ -166,6 +166,7 @@ type auditor struct {
 	databaseClient
 	asked *wire.Audit
 	loss  *wire.Lacking
+	last  uint64 // the newest entry that it compares
 	// doubted has the servers whose oldest statement so far is lost.
 	doubted []*wire.Reach
 	// whole has those of which the last page had statements, and none that is lost.
@@ -186,10 +187,28 @@ func (c *Relay) audit(ctx context.Context, name string) (lost int, err error) {
 	return db.auditAllNames(ctx)
 }
 
-// auditAllNames begins with the names that the database has had before, whose commits are the older ones.
+// auditAllNames audits once more if the tail has grown before a loss was logged. That loss has lowered the floor, and it bars further commits. Otherwise:
+//
+//	an audit asks the log     A commits, and a restore loses that     the audit names all but A, and no request finds the database behind
 func (db databaseClient) auditAllNames(ctx context.Context) (lost int, err error) {
+	a := db.newAuditor()
+	if lost, err = a.run(ctx); err != nil || len(a.loss.Ids)+len(a.loss.Behind) == 0 {
+		return lost, err
+	}
+	again := db.newAuditor()
+	if reply, err := again.askLog(ctx); err != nil || reply.Last == a.last {
+		return lost, err
+	}
+	return again.run(ctx)
+}
+
+func (db databaseClient) newAuditor() *auditor {
 	name := db.service.Name
-	a := &auditor{databaseClient: db, asked: &wire.Audit{Database: name}, loss: &wire.Lacking{Database: name}, named: map[string]bool{}}
+	return &auditor{databaseClient: db, asked: &wire.Audit{Database: name}, loss: &wire.Lacking{Database: name}, named: map[string]bool{}}
+}
+
+// run begins with the names that the database has had before, whose commits are the older ones.
+func (a *auditor) run(ctx context.Context) (lost int, err error) {
 	// The log is asked first, or all that is committed between the two questions would seem lost.
 	reply, err := a.askLog(ctx)
 	if err == nil { // and the timeline is checked next, so that it is at least that of all those commits
@@ -199,7 +218,7 @@ func (db databaseClient) auditAllNames(ctx context.Context) (lost int, err error
 		return 0, err
 	}
 	for _, former := range reply.Floor.GetFormer() {
-		older, err := db.formerly(former.Database).auditAllNames(ctx)
+		older, err := a.formerly(former.Database).auditAllNames(ctx)
 		if err != nil {
 			return 0, err
 		}
@@ -211,7 +230,7 @@ func (db databaseClient) auditAllNames(ctx context.Context) (lost int, err error
 
 // compare is given the log's first answer.
 func (a *auditor) compare(ctx context.Context, reply *wire.AuditReply) (lost int, err error) {
-	a.asked.Before, a.asked.Server = reply.Last+1, a.Server()
+	a.last, a.asked.Before, a.asked.Server = reply.Last, reply.Last+1, a.Server()
 	if a.asked.Reaches, err = a.reaches(ctx); err != nil {
 		return 0, err
 	}

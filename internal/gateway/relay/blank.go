@@ -18,7 +18,7 @@ import (
 // A database that shows none is **blank**. Its tables were dropped, or left out of a dump, or it is older than Sluice's first commit
 // there. Nothing tells those apart, so a replay writes nothing until an operator has said which commits the database has.
 
-const blankReason = "Sluice's tables in the database show no earlier commit. They may have been dropped, so it cannot be told whether " +
+const blankReason = "Sluice's tables in the database show no earlier commit. They may have been dropped, or left out of a restore, so it cannot be told whether " +
 	"these writes are there. Look, and replay with --first-missing: see `sluice replay --help`"
 
 // isBlank looks under every name that the database has had.

@@ -15,6 +15,11 @@ import (
 // lookAgain bounds a wait in a line, since a simulated clock does not notice that it has been cut short.
 const lookAgain = 20 * time.Millisecond
 
+// After each confirmEvery failures a relay asks the log whether it still has the lane. A database that fails a request may never get to say so:
+//
+//	a database loses a commit, and an operator gives that up     the lane's old relay goes on asking for the old floor
+const confirmEvery = 16
+
 // flight is one request of a lane's. It implements driver.Place.
 type flight struct {
 	*line.Place
@@ -25,9 +30,12 @@ type flight struct {
 	intents  []*laneIntent
 	floors   []*wire.Floor
 	lost     []*wire.LostPromises
+	looked   uint64 // the last number that backlog has found fit to join
+	urgent   uint64 // the last successor's among those
 	relay    *Relay // with the configuration of the batches ahead, if it follows any
 	launched time.Time
-	started  time.Time // or zero once its successors are expected
+	least    time.Duration // see line.Least
+	started  time.Time     // or zero once its successors are expected
 }
 
 // launch starts the next batch, if that is due. It follows every change to a lane. The pool is locked.
@@ -40,13 +48,20 @@ func (p *Pool) launch(l *lane) {
 	if !ok || l.intents[after+1] == nil {
 		return
 	}
-	if pause := l.successors.Pause(int(l.issued-after), now); pause > 0 {
-		p.launchAfter(l, now, pause)
-		return
+	follows := l.line.Len() > 0
+	if !follows { // or else it pauses in its line
+		pause := l.successors.Pause(int(l.issued-after), l.line.TurnTakes(nil, now), now)
+		if follows = pause.Most > 0; follows && !l.line.IsWorthFollowing(int(l.issued-after), 1, now) {
+			p.launchAfter(l, now, pause.Most)
+			return
+		}
 	}
 	f := &flight{pool: p, lane: l, intents: l.intentsAfter(after), lost: l.lost, launched: now, started: now}
 	if len(f.intents) == 0 {
 		return
+	}
+	if isPass := func(in *laneIntent) bool { return in.Pass != nil }; follows && !slices.ContainsFunc(f.intents, isPass) {
+		f.intents = f.intents[:min(len(f.intents), line.MostAtFirst)]
 	}
 	f.batch = driver.Batch{
 		Lane: p.relay.laneName(l.service, l.incarnation), Grant: l.grant, Permit: f.permit, InLine: f,
@@ -64,10 +79,11 @@ func (p *Pool) launch(l *lane) {
 			f.floors = append(f.floors, floor)
 		}
 	}
-	if f.Place = l.line.Join(after); f.Follows() {
+	if f.Place = l.line.Join(after, follows); follows {
 		f.relay = l.relay
+	} else {
+		l.successors.Start()
 	}
-	l.successors.Start()
 	p.spawnAtOnce(f.fly)
 }
 
@@ -127,6 +143,9 @@ func (f *flight) fly() {
 	f.change(func() {
 		l.line.End(f.Place, len(verdicts), e.now())
 		f.expectSuccessors(len(verdicts))
+		if len(f.batch.Participants) > 0 {
+			f.least = l.line.Least(f.Place)
+		}
 		f.wait(context.Background(), nil, func() bool {
 			first, dismissed = l.line.MayReport(f.Place)
 			return first || dismissed
@@ -142,14 +161,16 @@ func (f *flight) fly() {
 func (f *flight) conclude(e *retryLoop, verdicts []*wire.Verdict, answer driver.Answer) {
 	p, l := f.pool, f.lane
 	if l.life.Err() == nil || len(verdicts) > 0 {
-		p.report(l, f.launched, verdicts, answer)
+		f.report(verdicts, answer)
 	}
 	if len(verdicts) == 0 && answer.Kind != driver.Mismatch && answer.Kind != driver.Refused {
 		// Every commit on the database waits for this one request, so it never backs off further.
 		l.failures++
 		e.seed += l.failures
 		_ = e.config.Clock.Sleep(l.life, e.jitter(firstBackoff*2)) // if the lane has ended, nothing is launched
-		return
+		if l.failures%confirmEvery != 0 || p.confirmGrant(l).Kind != driver.Refused {
+			return
+		}
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -184,32 +205,36 @@ func (f *flight) wait(ctx context.Context, until *time.Time, holds func() bool) 
 		if first { // others may be waiting for the change that precedes this
 			f.lane.wakeFlights()
 		}
-		f.sleep(ctx)
+		f.sleep(ctx, lookAgain)
 	}
 }
 
-// sleep unlocks the pool until the line changes, or for lookAgain.
-func (f *flight) sleep(ctx context.Context) {
+// sleep unlocks the pool until the line changes, or for a time.
+func (f *flight) sleep(ctx context.Context, most time.Duration) {
 	woken, wake := context.WithCancel(ctx)
 	defer wake()
 	f.lane.waking = append(f.lane.waking, wake)
 	f.pool.mu.Unlock()
-	defer f.pool.mu.Lock()                                // the simulator kills a sleeper with a panic
-	_ = f.pool.relay.config.Clock.Sleep(woken, lookAgain) // the caller's condition says why it has ended
+	defer f.pool.mu.Lock()                           // the simulator kills a sleeper with a panic
+	_ = f.pool.relay.config.Clock.Sleep(woken, most) // the caller's condition says why it has ended
 }
+
+func (f *flight) now() time.Time { return f.pool.relay.config.Clock.Now() }
 
 // Take implements driver.Place.
 func (f *flight) Take(intents, worth int, uses func(line.Row) bool) {
 	f.change(func() {
 		f.lane.relay = f.relay
-		f.lane.line.Take(f.Place, intents, worth, uses)
+		if f.lane.line.Take(f.Place, intents, worth, uses); f.Follows() {
+			f.lane.successors.Start()
+		}
 	})
 }
 
 // Reach implements driver.Place.
 func (f *flight) Reach(stage line.Stage, intents int) {
 	f.change(func() {
-		if f.lane.line.Reach(f.Place, stage, intents); stage == line.Committing {
+		if f.lane.line.Reach(f.Place, stage, intents, f.now()); stage == line.Committing {
 			f.expectSuccessors(intents)
 		}
 	})
@@ -226,7 +251,7 @@ func (f *flight) Await(ctx context.Context, stage line.Stage, most time.Duration
 // GoAlone implements driver.Place.
 func (f *flight) GoAlone(ctx context.Context) {
 	f.change(func() {
-		f.lane.line.Reach(f.Place, line.Broken, 0)
+		f.lane.line.Reach(f.Place, line.Broken, 0, f.now())
 		f.wait(ctx, nil, func() bool { return !f.lane.line.HasFollowers(f.Place) })
 	})
 }

@@ -55,6 +55,11 @@ type heldLog struct {
 	lane *heldLane
 }
 
+// Do says that the lane is another's.
+func (heldLog) Do(context.Context, *wire.Command) (*wire.Reply, error) {
+	return &wire.Reply{Position: 2}, nil
+}
+
 func (log heldLog) Send(command *wire.Command) {
 	l := log.lane
 	l.mu.Lock()
@@ -74,10 +79,10 @@ func withHeldLane(t *testing.T, test func(*heldLane)) {
 	})
 }
 
-func (l *heldLane) push(intent *wire.Intent) {
+func (l *heldLane) push(intent *wire.Intent, floors ...*wire.Floor) {
 	l.issued++
 	intent.Number, intent.Id = l.issued, 100+l.issued
-	l.pool.Take([]*wire.Job{{Grant: 1, Intents: &wire.Intents{Service: "db", Issued: l.issued, Intents: []*wire.Intent{intent}}}})
+	l.pool.Take([]*wire.Job{{Grant: 1, Intents: &wire.Intents{Service: "db", Issued: l.issued, Intents: []*wire.Intent{intent}, Floors: floors}}})
 	synctest.Wait()
 }
 
@@ -143,6 +148,84 @@ func TestAFollowerStartsWithTheCommitAheadOrOnceEnoughIntentsWait(t *testing.T) 
 	})
 }
 
+func TestAnOpenFollowerTakesOnlyIntentsThatNeedNothingNew(t *testing.T) {
+	for name, push := range map[string]func(*heldLane){
+		"a pass":                func(l *heldLane) { l.push(&wire.Intent{Pass: &wire.Pass{Kind: wire.Pass_APPLY}}) },
+		"another database":      func(l *heldLane) { l.push(&wire.Intent{Databases: []string{"db", "other"}}) },
+		"a newer configuration": func(l *heldLane) { l.push(&wire.Intent{ConfigurationVersion: 2}) },
+		"a higher floor": func(l *heldLane) {
+			l.push(&wire.Intent{}, &wire.Floor{Database: "db", Statements: []*wire.Confirmed{{Key: "k"}}})
+		},
+	} {
+		withHeldLane(t, func(l *heldLane) {
+			_, second := l.twoInFlight()
+			takes := func() int {
+				_, more := second.InLine.Next(l.t.Context(), line.Work{Least: 1, Room: 9}, time.Hour)
+				return len(more)
+			}
+			if l.push(&wire.Intent{}); takes() != 1 || len(second.Intents) != 2 {
+				l.t.Fatal("it has not taken an ordinary intent")
+			}
+			if push(l); takes() != 0 {
+				l.t.Errorf("it has taken an intent with %s", name)
+			}
+		})
+	}
+}
+
+func TestSlicesDoNotKeepAFollowerBehindAStalledBatch(t *testing.T) {
+	for _, aheadMoves := range []bool{false, true} {
+		withHeldLane(t, func(l *heldLane) {
+			l.push(&wire.Intent{})
+			ahead := l.next(1, 1).InLine
+			ahead.Take(1, 1, func(line.Row) bool { return false })
+			ahead.Reach(line.Begun, 1)
+			l.push(&wire.Intent{})
+			follower := l.next(2, 2).InLine
+			moveAfter := func(pause time.Duration) line.Move {
+				time.Sleep(pause)
+				l.push(&wire.Intent{})
+				move, _ := follower.Next(l.t.Context(), line.Work{Least: 1, Room: 9}, time.Second)
+				return move
+			}
+			if move := moveAfter(600 * time.Millisecond); move != line.Slice {
+				l.t.Fatalf("its first move is %d", move)
+			}
+			want := line.GiveWay
+			if aheadMoves {
+				ahead.Reach(line.Locked, 1)
+				want = line.Slice
+			}
+			if move := moveAfter(600 * time.Millisecond); move != want {
+				l.t.Fatalf("got the move %d, want %d", move, want)
+			}
+		})
+	}
+}
+
+func TestAFollowerOpensInAnEmptyLineThatPauses(t *testing.T) {
+	withHeldLane(t, func(l *heldLane) {
+		for number := range uint64(2) {
+			l.push(&wire.Intent{CrowdedRow: "db/x", SealsBehind: 5})
+			r := l.next(number+1, number+1)
+			time.Sleep(8 * time.Millisecond)
+			r.commit().answer(1)
+			time.Sleep(time.Millisecond)
+		}
+		l.push(&wire.Intent{})
+		l.wantNoRequest()
+		l.push(&wire.Intent{})
+		open := l.next(3, 4)
+		go l.push(&wire.Intent{CrowdedRow: "db/x", SealsBehind: 5})
+		if move, more := open.InLine.Next(l.t.Context(), line.Work{Least: 9, Room: 9}, time.Hour); move != line.Turn || len(more) != 1 {
+			l.t.Fatalf("got the move %d, with %d intents", move, len(more))
+		}
+		if !open.InLine.Follows() || !open.InLine.Shares(line.Row{Key: "x"}) {
+			l.t.Fatal("it does not follow the batch that has left")
+		}
+	})
+}
+
 func TestVerdictsAreReportedInOrder(t *testing.T) {
 	withHeldLane(t, func(l *heldLane) {
 		first, second := l.twoInFlight()
@@ -205,6 +288,17 @@ func TestALaneRestsFromFollowersThatKeepFailing(t *testing.T) {
 		time.Sleep(time.Second)
 		l.push(&wire.Intent{})
 		l.next(l.issued-1, l.issued)
+	})
+}
+
+func TestARelayThatKeepsFailingFindsThatItHasLostTheLane(t *testing.T) {
+	withHeldLane(t, func(l *heldLane) {
+		l.push(&wire.Intent{})
+		for range confirmEvery {
+			l.next(1, 1).answer(0)
+			time.Sleep(time.Second)
+		}
+		l.wantNoRequest()
 	})
 }
 

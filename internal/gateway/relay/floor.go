@@ -85,6 +85,16 @@ func (e *retryLoop) prove(ctx context.Context) driver.Answer {
 	})
 }
 
+// TakeUnproved returns the databases that the log should probe, since they are down or being restored. So it knows that while no workflow runs.
+func (c *Relay) TakeUnproved() (databases []string) {
+	for _, name := range c.databases() {
+		if _, failed := c.unproved.LoadAndDelete(name); failed {
+			databases = append(databases, name)
+		}
+	}
+	return databases
+}
+
 // tendDatabase has a database audited if it lacks the floor of the last heartbeat, and keeps its loss from holding up others.
 func (c *Relay) tendDatabase(ctx context.Context, name string) {
 	db, err := c.database(name)
@@ -92,7 +102,12 @@ func (c *Relay) tendDatabase(ctx context.Context, name string) {
 		return
 	}
 	floor := c.heardFloor(name)
-	switch proof := db.Prove(ctx, db.now().Add(proveEvery), db.bindFloor(floor)); {
+	proof := db.Prove(ctx, db.now().Add(proveEvery), db.bindFloor(floor))
+	if proof.Kind == driver.Retry {
+		c.unproved.Store(name, true)
+		c.trips.unproved.Store(true)
+	}
+	switch {
 	case proof.Kind == driver.Mismatch:
 		c.audited.Delete(name)
 	case floor.GetHoldsUp():

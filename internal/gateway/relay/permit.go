@@ -32,6 +32,20 @@ func (f *flight) permit(ctx context.Context, database, server string) driver.Ans
 	if _, err := p.relay.audit(l.life, database); err != nil { // it may take longer than any one request may
 		return driver.Answer{Kind: driver.Retry, Reason: "it is not yet known whether commits are lost: " + err.Error()}
 	}
+	if answer := p.confirmGrant(l); answer.Kind != driver.Done {
+		return answer
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	l.servers[database] = server
+	if ctx.Err() != nil {
+		return driver.Answer{Kind: driver.Retry, Reason: "the search for lost commits has used up the request's time"}
+	}
+	return driver.Answer{Kind: driver.Done}
+}
+
+// confirmGrant answers Refused if the log has taken the lane away.
+func (p *Pool) confirmGrant(l *lane) driver.Answer {
 	query := &wire.Query{Body: &wire.Query_LaneGrant{LaneGrant: l.service}}
 	reply, err := p.relay.do(l.life, &wire.Command{Body: &wire.Command_Query{Query: query}})
 	switch {
@@ -39,12 +53,6 @@ func (f *flight) permit(ctx context.Context, database, server string) driver.Ans
 		return driver.Answer{Kind: driver.Retry, Reason: "the log has not confirmed the lane's relay: " + err.Error()}
 	case reply.Position != l.grant:
 		return driver.Answer{Kind: driver.Refused, Reason: "the lane has another relay, or has stopped"}
-	}
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	l.servers[database] = server
-	if ctx.Err() != nil {
-		return driver.Answer{Kind: driver.Retry, Reason: "the search for lost commits has used up the request's time"}
 	}
 	return driver.Answer{Kind: driver.Done}
 }

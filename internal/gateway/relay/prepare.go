@@ -46,12 +46,8 @@ func (e *retryLoop) prepareEverywhere(ctx context.Context, effect *wire.Effect) 
 			return withdrawn
 		}
 		s.Pass, s.Lost = e.passOf(order.Pass), driver.LostPromises{Cluster: e.config.Cluster, Restores: order.LostPromises}
-		commitsLater := func(step driver.Step) bool {
-			isElsewhere, isLate := step.Service() != s.service, step.ReservesRow()
-			step.Reservation = wire.Reservation_UNRESERVED
-			return isLate || isElsewhere && step.Writes()
-		}
-		v := preparer.Prepare(ctx, e.now().Add(s.service.Timeout), &s.Intent, slices.ContainsFunc(steps, commitsLater))
+		s.noteLate(steps, e.config.Drivers)
+		v := e.prepareShare(ctx, preparer, s, s.rest(steps))
 		if v.Kind == wire.Verdict_ACCEPTED {
 			continue
 		}
@@ -64,6 +60,35 @@ func (e *retryLoop) prepareEverywhere(ctx context.Context, effect *wire.Effect) 
 		}
 	}
 	return verdict
+}
+
+// prepareShare has the database prove its floor again. Otherwise:
+//
+//	A takes the last pallet, and B's first pass is accepted     a standby that lacks A is promoted
+//	B's early write takes that pallet, and B books              A can never be replayed
+func (c *Relay) prepareShare(ctx context.Context, preparer driver.Preparer, s *share, rest driver.Rest) *wire.Verdict {
+	e, verdict := c.newRead(s.service), (*wire.Verdict)(nil)
+	answer := e.aboveFloor(ctx, func(floor driver.Floor) driver.Answer {
+		verdict = preparer.Prepare(ctx, e.deadline(), &s.Intent, floor, rest)
+		return driver.Answer{Kind: driver.Done}
+	})
+	if verdict == nil {
+		return &wire.Verdict{Kind: wire.Verdict_BUSY, Reason: answer.Reason}
+	}
+	return verdict
+}
+
+// rest takes all the promise's steps.
+func (s *share) rest(steps []driver.Step) (rest driver.Rest) {
+	for _, step := range steps {
+		if step.ReservesRow() {
+			return driver.LateWrites
+		}
+		if step.Reservation = wire.Reservation_UNRESERVED; step.Service() != s.service && step.Writes() {
+			rest = driver.OtherDatabases
+		}
+	}
+	return rest
 }
 
 func earlyShares(steps []driver.Step) (shares []*share) {
@@ -79,6 +104,16 @@ func earlyShares(steps []driver.Step) (shares []*share) {
 		shares[i].Steps, shares[i].places = append(shares[i].Steps, step), append(shares[i].places, uint32(place+1))
 	}
 	return shares
+}
+
+// noteLate takes all the promise's steps.
+func (s *share) noteLate(steps []driver.Step, drivers map[string]driver.Driver) {
+	for place, step := range steps {
+		if step.ReservesRow() && !s.Pass.LateMade {
+			s.Late = append(s.Late, driver.LateStep{Step: step, Database: drivers[step.Service().Name]})
+			s.places = append(s.places, uint32(place+1))
+		}
+	}
 }
 
 // sweepPromises rolls back what the log does not want (I54). It lists first, and asks second. The database must have all

@@ -5,7 +5,7 @@ import (
 	"sluice/internal/transport/wire"
 )
 
-// probe asks a lane's database once, and reports whether it answered: see txn/intents/probe.go. The log asks again until it has.
+// probe asks a lane's database once, and reports whether it answered, and is not being restored: see txn/intents/probe.go. The log asks again until it has.
 // A database that has left the configuration keeps nobody waiting.
 func (p *Pool) probe(l *lane) {
 	e := &retryLoop{Relay: p.relay.latest.Load()}
@@ -14,6 +14,10 @@ func (p *Pool) probe(l *lane) {
 		e.aim(e.config.Catalog.Services[l.service])
 		if _, answer := database.Prepared(l.life, e.deadline()); answer.Kind != driver.Done {
 			report.Trouble = "it does not answer: " + answer.Reason
+		} else if db, err := e.database(l.service); err == nil {
+			if proof := db.Prove(l.life, db.deadline(), db.bindFloor(e.heardFloor(l.service))); proof.Kind == driver.Retry {
+				report.Trouble = proof.Reason
+			}
 		}
 	}
 	p.mu.Lock()

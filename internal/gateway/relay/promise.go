@@ -18,7 +18,9 @@ func (c *Relay) passOf(pass *wire.Pass) driver.Pass {
 	if pass == nil {
 		return driver.Pass{}
 	}
-	return driver.Pass{Kind: pass.Kind, Cluster: c.config.Cluster, Promise: pass.Promise, Guarded: pass.Guarded, Prepares: pass.Prepares, AtLevel5: c.takesOldGuards()}
+	return driver.Pass{Kind: pass.Kind, Cluster: c.config.Cluster, Promise: pass.Promise, Guarded: pass.Guarded, Prepares: pass.Prepares,
+		LateFirst: pass.LateFirst, LateMade: pass.LateMade,
+		Commits: pass.Commits, AtLevel5: c.takesOldGuards()}
 }
 
 // isOutdated reports whether an intent must be withdrawn because the configuration has changed since its seal. Its gateway then

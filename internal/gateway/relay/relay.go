@@ -53,9 +53,11 @@ type Relay struct {
 	breakers  map[string]*health // by service
 	leaving   *atomic.Bool
 	day       *timeOfDay
+	trips     *lastTrips
 	audited   *sync.Map // a database's name to the place at which it was last audited
 	cleared   *sync.Map // and to the server whose audit was the last to end
 	witnessed *sync.Map // and to the count of promotions at which its timeline was last checked
+	unproved  *sync.Map // has those that have failed to prove their floors, until a heartbeat has said so
 	latest    *atomic.Pointer[Relay]
 
 	// From the last heartbeat.
@@ -86,7 +88,7 @@ func newUnseen(config Config) *Relay {
 		config.Clock = SystemClock{}
 	}
 	c := &Relay{config: config, breakers: map[string]*health{}, leaving: new(atomic.Bool), latest: new(atomic.Pointer[Relay])}
-	c.day = new(timeOfDay)
+	c.day, c.trips, c.unproved = new(timeOfDay), new(lastTrips), new(sync.Map)
 	c.audited, c.cleared, c.promotions = new(sync.Map), new(sync.Map), new(atomic.Uint64)
 	c.lastStatements, c.floors, c.witnessed = new(atomic.Value), new(atomic.Value), new(sync.Map)
 	c.latest.Store(c)

@@ -1,8 +1,6 @@
 package relay
 
 import (
-	"time"
-
 	"sluice/internal/gateway/driver"
 	"sluice/internal/transport/wire"
 )
@@ -12,15 +10,15 @@ import (
 const maxReport = 1 << 20
 
 // report tells the log what came of a request, in as many commands as that takes. Only the first batch of a line reports, or changes l.servers and l.reported.
-func (p *Pool) report(l *lane, sent time.Time, verdicts []*wire.Verdict, answer driver.Answer) {
-	now := p.relay.config.Clock.Now()
-	busy := min(now.Sub(sent), now.Sub(l.reported))
+func (f *flight) report(verdicts []*wire.Verdict, answer driver.Answer) {
+	p, l, now := f.pool, f.lane, f.now()
+	busy := min(now.Sub(f.launched), now.Sub(l.reported))
 	l.reported = now
 	for more := true; more; more = len(verdicts) > 0 {
 		report := &wire.Verdicts{
 			Service: l.service, Incarnation: l.incarnation, Grant: l.grant, Server: l.servers[l.service],
 			Verdicts: wire.Cut(verdicts, maxReport), Trouble: answer.Reason, Diverged: answer.Kind == driver.Mismatch,
-			BusyUs: max(1, busy.Microseconds()),
+			BusyUs: max(1, busy.Microseconds()), LeastUs: f.least.Microseconds(),
 		}
 		verdicts, busy = verdicts[len(report.Verdicts):], 0
 		p.relay.config.Log.Send(&wire.Command{Body: &wire.Command_Verdicts{Verdicts: report}})

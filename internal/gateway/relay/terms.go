@@ -26,9 +26,9 @@ func (c *Relay) Reconfigure(tools *catalog.Catalog, drivers map[string]driver.Dr
 			next.breakers[name] = before.breakers[name]
 		}
 	}
-	next.latest, next.leaving, next.day = c.latest, c.leaving, c.day
+	next.latest, next.leaving, next.day, next.trips = c.latest, c.leaving, c.day, c.trips
 	next.audited, next.promotions, next.lastStatements = c.audited, c.promotions, c.lastStatements
-	next.floors, next.witnessed = c.floors, c.witnessed
+	next.floors, next.witnessed, next.unproved = c.floors, c.witnessed, c.unproved
 	next.overseeDrivers()
 	c.latest.Store(next)
 }

@@ -116,8 +116,11 @@ func (t *Attempt) evaluateRecord(c *Call) (*api.Answer, need) {
 			return nil, needRehearsal
 		case isRefused && c.Expects():
 			return refused(c.Tool.Records.Document(value), "%s is refused: %s is not as expected", c.Tool.Name, b.Resource), needNothing
-		case isRefused && !record.HasNumber(value, c.Op.Field):
-			return unfit(api.Errorf(api.Error_INVALID, "%s needs a 64-bit integer, and %s of %s is none: keep amounts as integers, such as cents, "+
+		case isRefused && !record.HasNumber(value, c.Op) && c.Op.Scale > 0:
+			return unfit(api.Errorf(api.Error_INVALID, "%s needs a number of at most 18 digits with %d decimal places, and %s of %s is none",
+				c.Tool.Name, c.Op.Scale, c.Op.Field, b.Resource)), needNothing
+		case isRefused && !record.HasNumber(value, c.Op):
+			return unfit(api.Errorf(api.Error_INVALID, "%s needs a 64-bit integer, and %s of %s is none: declare the scale of a numeric column, keep amounts as integers, "+
 				"or change them with a get and a put", c.Tool.Name, cmp.Or(c.Op.Field, "the value"), b.Resource)), needNothing
 		case isRefused:
 			return refused([]byte("false"), "%s on %s is refused: the value is out of bounds", c.Tool.Name, b.Resource), needNothing
@@ -215,6 +218,9 @@ func (t *Attempt) evaluateHeld(c *Call) (*api.Answer, need) {
 		if answer, n = t.evaluatePendingCall(c); answer.GetKind() != api.Answer_OK {
 			return answer, n
 		}
+		if c.Tool.Draws() {
+			return drawnAnswer(c, t.result(c)), needNothing
+		}
 		// Now the workflow can still be told. After the commit the effect could only be parked.
 		if err := c.CheckHold(t.pendingCall(c).Result.Value); err != nil {
 			failure := api.Errorf(api.Error_SERVICE_FAILED, "%v", err)
@@ -226,6 +232,13 @@ func (t *Attempt) evaluateHeld(c *Call) (*api.Answer, need) {
 	}
 	answer.Kind, answer.ValueJson = api.Answer_HELD, `"`+placeholder.For(t.placeholderPrefix(), c.index)+`"`
 	return answer, needNothing
+}
+
+func drawnAnswer(c *Call, draw *wire.Result) *api.Answer {
+	if id := catalog.DrawnID(draw.Value); id != nil {
+		return ok(id)
+	}
+	return failed(api.Errorf(api.Error_INVALID, "%s has drawn no id: its draws must name a serial or identity column", c.Tool.Name))
 }
 
 func resultAnswer(call *catalog.Call, result *wire.Result) *api.Answer {

@@ -99,7 +99,8 @@ type Attempt struct {
 	failedLookup *wire.Payload // of an id that it submits, whose home is down
 
 	fence     *fence // of the latest pending values, or nil
-	leftFence bool   // a fenced run was of no use, so it asks for no more of those
+	ticket    ticket
+	leftFence bool // a fenced run was of no use, so it asks for no more of those
 
 	basesSince uint64 // the oldest version of the configuration under which one of bases may have been loaded
 }
@@ -205,6 +206,9 @@ func (rn *Runner) newAttempt(r *api.BeginRequest) (t *Attempt, scope []string, e
 		if err := t.redeem(receipt); err != nil {
 			return nil, nil, err
 		}
+	}
+	if t.fence != nil && r.Run > t.fence.run {
+		t.fence = nil
 	}
 	return t, scope, nil
 }

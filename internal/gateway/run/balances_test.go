@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"sluice/api"
 	"sluice/internal/catalog"
 	"sluice/internal/gateway/driver"
 	"sluice/internal/gateway/run"
@@ -176,4 +177,26 @@ func TestNoRunCommitsOnABalanceFromTheTimeOfAnOrderThatCameAndWent(t *testing.T)
 			})
 		})
 	}
+}
+
+// Three reads run side by side, and only the last is answered before their gateway dies. The others are sent again one at a time.
+func TestABalanceIsLoadedWhileALaterCallHasYetToBeSentAgain(t *testing.T) {
+	onOrdersRig(t, func(r *rig) {
+		r.move("ann", 100)
+		a := r.begin("a")
+		a.call("balance", "ann", 0)
+		a.call("profile", "ann", 0)
+		a.find(byAda)
+		answered := a.calls[2:]
+		a.request.Receipts = nil
+		a.resume()
+		c, err := a.attempt.Accept(&api.CallRequest{Run: 1, Tool: "balance", ArgumentsJson: arguments("ann", 0), Made: answered})
+		r.must(err)
+		response, err := a.attempt.Answer(r.Context(), c)
+		r.must(err)
+		r.want("the balance", response.Answer.ValueJson, 100)
+		a.reported = 1
+		r.commitOrders("b", "1=ada")
+		r.want("the commit", a.commit(), "REPAIR")
+	})
 }

@@ -20,6 +20,9 @@ func (t *Attempt) needsNoBase(c *Call) bool {
 		if c.Op.Kind == wire.Op_ADD && t.ending.decline != nil {
 			return false // no commit will find out that it overflows
 		}
+		if t.repeatsUnloadedWrite(c) {
+			return true
+		}
 		return record.Blind(c.Op) && !c.Expects() && !c.Tool.Records.Documents && t.runner.Relay.FitsAnyRecord(c.Tool.Records, c.Resources[0], c.Op)
 	}
 	return c.Tool.NeedsNoLoad() && c.Blind() && !slices.Contains(t.mustLoad, c.Resources[0])

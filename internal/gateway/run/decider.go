@@ -36,6 +36,8 @@ type verdicts struct {
 
 	neverLate    map[string]bool // the collections whose writes its promise must prepare, or allTables
 	whyNeverLate string
+	lateFirst    bool            // a preparation has asked for that
+	metHeld      map[string]bool // the records of which it has needed units that promises held
 }
 
 // finding is what a decider found in a record after a run's earlier writes. It can differ from what those
@@ -149,7 +151,7 @@ func (t *Attempt) loadDecided(ctx context.Context, c *Call) error {
 // the database before the commit, so the read could not be checked there, and the call might overwrite
 // what another program has written since the read.
 func (t *Attempt) checkRechecks(c *Call) *api.Error {
-	if c.reversible == nil {
+	if c.reversible == nil || c.reversible.Tool.IsDraw {
 		return nil
 	}
 	for _, read := range t.calls[:c.index] {
@@ -179,6 +181,9 @@ func (t *Attempt) addDecider(ctx context.Context, seal *wire.Seal) (calls []*Cal
 	if t.sawOneMoment() {
 		return nil
 	}
+	for _, a := range seal.Records {
+		a.MetHeld = t.verdicts.metHeld[a.Base.Resource]
+	}
 	if seal.Decline != nil {
 		return t.addDeclineDecider(ctx, seal)
 	}
@@ -197,7 +202,7 @@ func (t *Attempt) addDecider(ctx context.Context, seal *wire.Seal) (calls []*Cal
 		t.nameDecider(seal, calls, steps)
 		seal.Decider.ReadCollections = readCollections(calls)
 		seal.Decider.CallMs = max(1, t.calls[i].Tool.Service.Timeout.Milliseconds())
-		seal.Decider.Prepares = prepares
+		seal.Decider.Prepares, seal.Decider.LateFirst = prepares, prepares && t.needsLateFirst(seal)
 	}
 	return calls
 }
@@ -285,7 +290,7 @@ func (t *Attempt) step(seal *wire.Seal, c *Call) *wire.Step {
 		return step // a blind write
 	}
 	before := t.valueBefore(c, t.bases[step.Resource])
-	_, isInteger := record.Number(before, c.Op.Field)
+	_, isInteger := record.Operand(before, c.Op)
 	switch {
 	case step.Op.Kind == wire.Op_GET, c.Expects():
 		step.Exact, step.Before = true, before
@@ -324,6 +329,10 @@ func (t *Attempt) takeVerdict(ctx context.Context, reply *wire.Reply, steps []*C
 		return t.takeStale(ctx, v, reply.Bases, c, steps)
 	case wire.Verdict_BUSY:
 		if v.Readiness == wire.Readiness_NEEDED && t.noteNeverLate(c, v.Reason) {
+			return nil
+		}
+		if v.Readiness == wire.Readiness_LATE_FIRST && !t.verdicts.lateFirst {
+			t.verdicts.lateFirst = true
 			return nil
 		}
 		return t.awaitUnlocked(ctx, v, c, steps)
@@ -480,6 +489,10 @@ func (t *Attempt) awaitUnlocked(ctx context.Context, v *wire.Verdict, c *Call, s
 	}
 	began := t.runner.Clock.Now()
 	locked := resource
+	if resource != "" && v.Readiness == wire.Readiness_HELD { // its row has no lock to watch, and its next seal waits in the log
+		note(&t.verdicts.metHeld, resource, true)
+		resource = ""
+	}
 	if v.AwaitsShare {
 		locked = ""
 	}

@@ -73,6 +73,19 @@ func TestAWaitForALockThatCannotBeWatchedEndsAtTheRetryTimeout(t *testing.T) {
 	})
 }
 
+// Those units may be held for as long as a carrier is down.
+func TestASubmissionThatNeedsHeldUnitsGivesUpItsSlot(t *testing.T) {
+	for _, readiness := range []wire.Readiness{wire.Readiness_NOT_SAID, wire.Readiness_HELD} {
+		onRig(t, "", func(r *rig) {
+			r.gateway.Catalog().Services["company"].Decides = true
+			r.verdict = &wire.Verdict{Kind: wire.Verdict_BUSY, Readiness: readiness, Step: 1}
+			a := r.take()
+			a.call("put", "x", 1)
+			r.want("the commit after "+readiness.String(), <-a.startCommit().done, "ABORTED OVERLOADED")
+		})
+	}
+}
+
 func TestOnlyAWaitForAShareOfTheLaneOutlastsTheRetryTimeout(t *testing.T) {
 	for _, awaitsShare := range []bool{false, true} {
 		onRig(t, "", func(r *rig) {

@@ -19,6 +19,9 @@ func decline(seal *wire.Seal, reason *api.Error) {
 	seal.Held, seal.Ask, seal.Submissions = nil, nil, nil
 	for _, a := range seal.Records {
 		a.Ops, a.IndexKeys = conditions(a), nil
+		for _, op := range a.Ops { // only locks keep these from half of a promise. A snapshot may pass those, and an absent row has none
+			op.OfDecline = op.Kind == wire.Op_CHECK && !seal.Snapshot && len(a.Base.Value) > 0
+		}
 	}
 	seal.Records = slices.DeleteFunc(seal.Records, func(a *wire.Access) bool { return len(a.Ops) == 0 })
 }
@@ -50,20 +53,20 @@ func conditions(a *wire.Access) (reads []*wire.Op) {
 		if !a.Account {
 			value, refused = record.Apply(value, op)
 		}
-		found, isInteger := record.Number(a.Base.Value, op.Field)
+		found, isInteger := record.Operand(a.Base.Value, op)
 		if op.Kind == wire.Op_GET || !isInteger || strings.Contains(op.Field, ".") {
 			return exactly
 		}
 		if shift := added[op.Field] + op.Delta; refused || op.Min != nil || op.Max != nil {
 			reads = append(reads, &wire.Op{
-				Kind: wire.Op_CHECK, Field: op.Field, Min: less(op.Min, shift), Max: less(op.Max, shift), Refused: refused,
+				Kind: wire.Op_CHECK, Field: op.Field, Scale: op.Scale, Min: less(op.Min, shift), Max: less(op.Max, shift), Refused: refused,
 			})
 		}
 		if _, again := added[op.Field]; a.Decided && len(a.Base.Value) > 0 && op.Kind == wire.Op_ADD && !refused && !again {
 			if found == 0 {
 				return exactly
 			}
-			reads = append(reads, hasSignOf(found, op.Field))
+			reads = append(reads, hasSignOf(found, op))
 		}
 		if !refused && op.Kind == wire.Op_ADD {
 			added[op.Field] += op.Delta
@@ -78,11 +81,11 @@ func conditions(a *wire.Access) (reads []*wire.Op) {
 // hasSignOf returns a check that a missing row fails, and that a popular row goes on passing. A database's add may need its row:
 //
 //	A credits an account     B deletes it, and its owner     A declines, since it has an account with no owner
-func hasSignOf(n int64, field string) *wire.Op {
+func hasSignOf(n int64, add *wire.Op) *wire.Op {
 	if n < 0 {
-		return &wire.Op{Kind: wire.Op_CHECK, Field: field, Max: new(int64(-1))}
+		return &wire.Op{Kind: wire.Op_CHECK, Field: add.Field, Scale: add.Scale, Max: new(int64(-1)), OnlyExists: true}
 	}
-	return &wire.Op{Kind: wire.Op_CHECK, Field: field, Min: new(int64(1))}
+	return &wire.Op{Kind: wire.Op_CHECK, Field: add.Field, Scale: add.Scale, Min: new(int64(1)), OnlyExists: true}
 }
 
 func less(bound *int64, n int64) *int64 {
@@ -173,7 +176,7 @@ func (t *Attempt) staleStep(seal *wire.Seal, c *Call) *wire.Step {
 	if c.Op == nil {
 		return &wire.Step{Payload: t.step(seal, c).Payload, Result: &wire.Result{Kind: wire.Result_DONE, Value: []byte("false")}}
 	}
-	return &wire.Step{Resource: c.Resources[0], Op: &wire.Op{Kind: wire.Op_CHECK, Field: c.Op.Field, Min: new(int64(1)), Max: new(int64(0))}}
+	return &wire.Step{Resource: c.Resources[0], Op: &wire.Op{Kind: wire.Op_CHECK, Field: c.Op.Field, Scale: c.Op.Scale, Min: new(int64(1)), Max: new(int64(0))}}
 }
 
 func (t *Attempt) firstUse(resource string) *Call {

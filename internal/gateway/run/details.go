@@ -41,6 +41,14 @@ func (t *Attempt) noteAnswer(c *Call, answer *api.Answer, told bool) {
 	}
 }
 
+// timeForHistory reads the clock only in an attempt with details.
+func (t *Attempt) timeForHistory() int64 {
+	if !t.id.Detailed {
+		return 0
+	}
+	return t.runner.Clock.Now().UnixMilli()
+}
+
 // recallAnswer finds out what a client has told its workflow from a repair's answers, of which it reports only the tag.
 func (t *Attempt) recallAnswer(c *Call) {
 	if !t.id.Detailed || c.told == 0 {
@@ -72,7 +80,11 @@ func (t *Attempt) DescribeRun(outcome *api.Outcome) *api.HistoryRun {
 	}
 	for _, c := range calls {
 		if c != nil {
-			run.Calls = append(run.Calls, c.describe(c.shown))
+			described := c.describe(c.shown)
+			if c.beganMs != 0 {
+				described.BeganMs, described.TookMs = c.beganMs, uint32(max(cmp.Or(c.endedMs, t.timeForHistory())-c.beganMs, 0))
+			}
+			run.Calls = append(run.Calls, described)
 		}
 	}
 	for _, change := range t.repair.GetChanges() {

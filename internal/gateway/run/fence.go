@@ -38,7 +38,7 @@ var errFenced = api.Errorf(api.Error_INVALID, "this run has a value that is not 
 func (t *Attempt) isFenced() bool { return t.fence != nil && t.fence.run == t.run }
 
 // hasPending reports whether the present run is fenced, or the next one will be. The worker may be in that before it sends anything.
-func (t *Attempt) hasPending() bool { return t.isFenced() || t.hasOriginal() }
+func (t *Attempt) hasPending() bool { return t.fence != nil && t.run <= t.fence.run }
 
 func (t *Attempt) hasOriginal() bool { return t.fence != nil && t.fence.calls != nil }
 
@@ -64,11 +64,12 @@ func (t *Attempt) offerChains(e *ending) {
 // needsOnlyALane reports whether a seal goes straight to a lane, with no person, no deciding call and no other service before that.
 // A chosen id must be looked up, and the log may refuse its input. A snapshot's reads may have to be made again (I52).
 func (t *Attempt) needsOnlyALane(seal *wire.Seal) bool {
-	isChosen := func(s *wire.Submit) bool { return !s.Request.Derived }
 	return seal.Decider != nil && seal.Decider.Kind == wire.Decider_LANE && seal.Decider.CallMs == 0 && seal.Ask == nil && !seal.Snapshot &&
 		len(t.balancesToConfirm(seal)) == 0 && !slices.ContainsFunc(t.calls, (*Call).hasFailed) && !slices.ContainsFunc(seal.Submissions, isChosen) &&
 		!slices.ContainsFunc(t.calls, t.mayResetAColumn) && !t.followsASnapshot(len(t.calls))
 }
+
+func isChosen(s *wire.Submit) bool { return !s.Request.Derived }
 
 // mayResetAColumn reports whether c is a put that only Vet could refuse, which no fenced run has. The lane would apply it:
 //
@@ -106,7 +107,7 @@ func (t *Attempt) keepFenceIfPending() bool {
 		return false
 	}
 	for resource := range t.fence.bases {
-		if b := t.bases[resource]; b != nil && b.Pending {
+		if b := t.bases[resource]; t.isFenced() || b != nil && b.Pending {
 			return true
 		}
 	}
@@ -132,6 +133,17 @@ func (f *fence) allows(c *Call) bool {
 	buffered = buffered && !c.Tool.IsIrreversibleStatement() // whose parameters only Vet judges before the commit
 	return c.asked == original.asked ||
 		buffered && c.asked.tool == original.asked.tool && slices.Equal(c.Resources, original.Resources) && c.OrderingKey == original.OrderingKey
+}
+
+// repeatsUnloadedWrite reports whether the original was sealed with the very same call, and with no value of its row. It then needs
+// none now, even if the table's description has just expired. A load would hold up the whole chain, and a fenced run may make none.
+func (t *Attempt) repeatsUnloadedWrite(c *Call) bool {
+	if !t.hasOriginal() || c.index >= len(t.fence.calls) || c.asked != t.fence.calls[c.index].asked || c.version != t.fence.ending.version {
+		return false
+	}
+	return record.Blind(c.Op) && slices.ContainsFunc(t.fence.ending.seal.Records, func(a *wire.Access) bool {
+		return a.Base.Resource == c.Resources[0] && t.isUnloaded(a.Base)
+	})
 }
 
 // makeFenced is make for a fenced run, in which resolve fetches nothing.
@@ -195,29 +207,19 @@ func (t *Attempt) commitFenced(ctx context.Context, r *api.CommitRequest) error 
 	return nil
 }
 
-// prepareFenced takes a fenced run through the phases before its seal is sent, and reports whether it has kept to the fence.
+// prepareFenced takes a fenced run through the phases that precede any seal, and reports whether it has kept to the fence.
+// So it has if each phase simply passes. What would fetch a fact or undo a call returns errFenced instead.
 func (t *Attempt) prepareFenced(ctx context.Context, r *api.CommitRequest) bool {
 	f, e := t.fence, &t.ending
-	*e = ending{request: r, version: f.ending.version}
-	if r.Decline != "" {
-		e.decline = declineFor(r)
-	}
-	if slices.ContainsFunc(t.calls, func(c *Call) bool { return !f.allows(c) }) || t.runner.View.Catalog().Version != e.version {
+	if slices.ContainsFunc(t.calls, func(c *Call) bool { return !f.allows(c) }) || slices.ContainsFunc(t.submissions, isChosen) ||
+		t.followsASnapshot(len(t.calls)) || t.startEnding(ctx, r) != nil {
 		return false
 	}
-	repair, err := t.answerAgain(ctx, t.toldTags())
-	if err != nil {
-		return false
-	}
-	if t.correctDescriptions(repair, r.ReliedOn); len(repair.Changes) > 0 {
-		return false
-	}
-	t.makeSeal(e)
-	if slices.ContainsFunc(t.pendingCalls.list, inTheWay(e.seal)) {
-		return false
-	}
-	if _, err := t.prepare(ctx, e); err != nil {
-		return false
+	for ; e.phase != confirmingBalances; e.phase = e.phase.next(passed) {
+		if happened, err := t.runPhase(ctx, e); err != nil || happened != passed || e.version != f.ending.version {
+			t.repair = nil
+			return false
+		}
 	}
 	for resource := range f.bases { // the run may have had the value from the repair's changes alone
 		isRead := func(a *wire.Access) bool { return a.Chains && a.Base.Resource == resource }

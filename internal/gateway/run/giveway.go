@@ -127,7 +127,7 @@ func (t *Attempt) awaitLock(ctx context.Context, record string, most time.Durati
 			}
 			rn.obstacles.noteLock(record, rn.Clock.Now())
 		}
-		if err := t.giveWay(ctx, "the lock on "+record, fmt.Sprintf("another program has kept %s locked for over %v", record, lockPatience)); err != nil {
+		if err := t.giveWay(ctx, "the lock on "+record, fmt.Sprintf("another program or a promise has kept %s locked for over %v", record, lockPatience)); err != nil {
 			return err
 		}
 	}

@@ -15,6 +15,7 @@ type pendingCalls struct {
 	// doubted is the debits that were refused and are not in list, since the balance was loaded instead.
 	// The log may not have their results yet, so a seal must say that its gateway has heard of them.
 	doubted []uint64
+	agings  int // how many seals have been sent back for calls that had aged
 }
 
 func (ps *pendingCalls) add(made ...*wire.PendingCall) {
@@ -98,18 +99,27 @@ func (t *Attempt) placed() int {
 // id that opening the order returned, and the service refuses to cancel an order that has lines.
 // Only the pending calls in remade stay, if they share no resource with one that goes. The present run has
 // asked for those again without the chosen ones, so they do not rest on them.
+//
+// Nor does a call at another service rest on a held call's hold that expires: the workflow never sees its result, and it may lapse anyway. Otherwise:
+//
+//	an order authorizes a card, and waits for a venue's rate to hold its seats     the authorization is old by then
+//	the seats are given back with it, and are held again                           the order takes twice its share of that rate
 func (t *Attempt) withdraw(remade map[*wire.PendingCall]bool, chosen func(*wire.PendingCall) bool) error {
+	if t.isFenced() {
+		return errFenced
+	}
 	var effects []uint64
 	var touched []string
-	tookEffect := false
+	var gone undoneCalls
 	for _, p := range t.pendingCalls.list {
-		mayRestOnThem := tookEffect && (!remade[p] || overlap.Any(p.Resources, touched))
+		mayRestOnThem := overlap.Any(p.Resources, touched) || !remade[p] && gone.mayBear(t, p)
 		if !chosen(p) && !mayRestOnThem {
 			continue
 		}
 		effects = append(effects, p.Effect)
 		if p.Result.GetKind() != wire.Result_REFUSED {
-			tookEffect, touched = true, append(touched, p.Resources...)
+			touched = append(touched, p.Resources...)
+			gone.add(t, p)
 			t.noteUndo(p)
 		}
 	}
@@ -123,6 +133,46 @@ func (t *Attempt) withdraw(remade map[*wire.PendingCall]bool, chosen func(*wire.
 	// These calls are forgotten here, so the log must hear of that before any later call, even if the worker has left.
 	_, err := t.log(t.runner.life, &wire.Command{Body: &wire.Command_Undo{Undo: &wire.Undo{Effects: effects}}})
 	return err
+}
+
+// undoneCalls is what later calls could rest on, among those that took effect and are withdrawn.
+type undoneCalls struct {
+	holdsAt   []string // the services of the held calls' holds that expire
+	hasOthers bool
+}
+
+// add lets the later calls stay only at every other aging, so that an attempt's holds can get back in step. Otherwise:
+//
+//	each run takes a third of a lifetime, and only the card's hold is old     the seat's hold stays, and is old after the repair
+//	the card's hold stays, and is old after the next                          and so on, until the attempt aborts
+func (u *undoneCalls) add(t *Attempt, p *wire.PendingCall) {
+	if u.hasOthers || t.pendingCalls.agings%2 == 1 {
+		u.hasOthers = true
+		return
+	}
+	if c := t.callOf(p); c != nil && c.Tool.Hold != nil && c.Tool.Hold.Lifetime > 0 && !c.Tool.Draws() {
+		u.holdsAt = append(u.holdsAt, c.Tool.Hold.Service.Name)
+	} else {
+		u.hasOthers = true
+	}
+}
+
+func (u *undoneCalls) mayBear(t *Attempt, later *wire.PendingCall) bool {
+	if u.hasOthers || len(u.holdsAt) == 0 {
+		return u.hasOthers
+	}
+	c := t.callOf(later)
+	return c == nil || slices.Contains(u.holdsAt, c.reversible.Tool.Service.Name)
+}
+
+// callOf returns the call of the present run that is known to have made a pending call, or nil.
+func (t *Attempt) callOf(p *wire.PendingCall) *Call {
+	for _, c := range t.calls {
+		if c != nil && c.reversible != nil && c.named && c.name == callName(p.Name) {
+			return c
+		}
+	}
+	return nil
 }
 
 // listDropped tells the log of all the other pending calls that this gateway knows, so that it can notice one that is missing.

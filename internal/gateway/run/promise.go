@@ -72,6 +72,21 @@ func (t *Attempt) chooseForms(ctx context.Context, seal *wire.Seal, calls []*Cal
 	return prepares
 }
 
+// needsLateFirst reports whether a promise's prepared writes must outlast its late ones, since nothing else can lock a row that it has read.
+// Only the preparation sees a statement do that.
+func (t *Attempt) needsLateFirst(seal *wire.Seal) bool {
+	isLate := func(a *wire.Access) bool { return a.Decided && a.Reservation.IsLate() }
+	isReadAndWritten := func(a *wire.Access) bool {
+		if !a.Decided || a.Reservation != wire.Reservation_EARLY || !slices.ContainsFunc(a.Ops, record.Writes) {
+			return false
+		}
+		first, b := t.firstUse(a.Base.Resource), t.bases[a.Base.Resource]
+		isRead := a.Ops[0].Kind == wire.Op_GET && b != nil && len(t.valueBefore(first, b)) > 0 || a.Ops[0].Min != nil || a.Ops[0].Max != nil
+		return isRead && first.Tool.Records.OthersMayWrite()
+	}
+	return slices.ContainsFunc(seal.Records, isLate) && (t.verdicts.lateFirst || slices.ContainsFunc(seal.Records, isReadAndWritten))
+}
+
 // readsBack reports whether a step needs the exact value of a record that an earlier one has written. A default or a trigger could give another after the call.
 func readsBack(earlier []*wire.Step, step *wire.Step) bool {
 	return step.Exact && slices.ContainsFunc(earlier, func(write *wire.Step) bool { return write.Resource == step.Resource && record.Writes(write.Op) })

@@ -231,3 +231,64 @@ func TestAnOrdersSecondHoldPassesARushOfFirstOnesUnderARate(t *testing.T) {
 		r.want("the second purchase", second.result(), "HELD")
 	})
 }
+
+const bankTools = `
+authorize = { service = "bank", tier = "reversible", undo_leaves_trace = false, lifetime = "1m", late_undo = "send", resources = ["card/{key}"], request = { path = "/" }, undo = { path = "/" } }
+capture = { service = "bank", hold = "authorize", resources = ["payment/{key}"], request = { path = "/" } }
+flag = { service = "bank", tier = "reversible", undo_leaves_trace = false, resources = ["flag/{key}"], request = { path = "/" }, undo = { path = "/" } }
+block = { service = "company", tier = "reversible", undo_leaves_trace = false, commutes_with = ["authorize"], resources = ["card/{key}"], request = { path = "/" }, undo = { path = "/" } }
+[services.bank]
+url = "http://bank.invalid"
+done = "2xx"
+dedupe = "key"
+remembers_refusals = true
+`
+
+func TestAnAgedHoldIsUndoneWithOnlyTheLaterCallsThatMayRestOnIt(t *testing.T) {
+	for calls, undone := range map[string]string{
+		"capture buy":       "authorize",
+		"authorize buy":     "hold authorize", // the workflow has seen its result
+		"capture flag buy":  "hold flag authorize",
+		"capture block buy": "hold block authorize",
+		"capture buy flag":  "flag authorize",
+	} {
+		onRig(t, hallTools+bankTools, func(r *rig) {
+			r.pass(time.Second) // a hold is not dated by a clock that stands at 0
+			a := r.begin("a")
+			run := func(thinks time.Duration) string {
+				for tool := range strings.FieldsSeq(calls) {
+					a.call(tool, "ann", 0)
+				}
+				r.pass(thinks)
+				return a.commit()
+			}
+			r.want("the commit on an old hold", run(40*time.Second), "REPAIR")
+			r.want("the repair", run(0), "COMMITTED")
+			var undos []string
+			for _, request := range r.requests {
+				if words := strings.Fields(request); words[0] == "undo" {
+					undos = append(undos, words[1])
+				}
+			}
+			r.want("the undos after "+calls, strings.Join(undos, " "), undone)
+		})
+	}
+}
+
+// Each hold is fresh for 30 s, so it outlasts one run and not two.
+func TestHoldsAtTwoServicesDoNotTakeTurnsAtBeingTooOld(t *testing.T) {
+	onRig(t, strings.Replace(hallTools, `"1h"`, `"1m", late_undo = "send"`, 1)+bankTools, func(r *rig) {
+		r.pass(time.Second)
+		a := r.begin("a")
+		run := func(between time.Duration) string {
+			a.call("capture", "ann", 0)
+			r.pass(between)
+			a.call("buy", "ann", 0)
+			r.pass(17 * time.Second)
+			return a.commit()
+		}
+		r.want("the runs", []string{run(15 * time.Second), run(0), run(0)}, "[REPAIR REPAIR COMMITTED]")
+		r.want("the holds that were undone", []int{r.count("undo authorize ann 0"), r.count("undo hold ann 0")}, []int{2, 1})
+		r.want("the purchases", []int{r.count("capture ann 0"), r.count("buy ann 0")}, []int{1, 1})
+	})
+}

@@ -6,6 +6,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"sluice/internal/transport/wire"
@@ -17,16 +18,40 @@ func (rn *Runner) RefreshEvery() time.Duration {
 	return min(rn.View.Catalog().Runtime.RecordMemory, rn.View.Catalog().Runtime.Idle) / 2
 }
 
+// AwaitRefresh calls awaitTurn, which keeps a Refresh waiting in a starved gateway. For as long as that takes, txn is still told
+// that an attempt which waits for a service is not idle (P8).
+func (t *Attempt) AwaitRefresh(awaitTurn func()) {
+	var turn atomic.Bool
+	var remind func()
+	remind = func() {
+		if turn.Load() {
+			return
+		}
+		time.AfterFunc(t.runner.RefreshEvery()/2, remind)
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		t.vouch()
+	}
+	first := time.AfterFunc(t.runner.RefreshEvery()/4, remind)
+	awaitTurn()
+	turn.Store(true)
+	first.Stop()
+}
+
+func (t *Attempt) vouch() {
+	if t.waitsForService() {
+		t.unheard = true
+		t.keepAlive()
+	}
+}
+
 // Refresh moves a long attempt's reads forward, so that txn can forget old writes
 // without making them stale, and tells txn that the attempt is not idle. It reports
 // false for an attempt that was decided behind this gateway's back, and can be dropped.
 func (t *Attempt) Refresh(ctx context.Context) (open bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.waitsForService() {
-		t.unheard = true
-		t.keepAlive()
-	}
+	t.vouch()
 	if t.peek(ctx); t.outcome != nil {
 		return false
 	}
@@ -188,5 +213,5 @@ func (c *Call) opAsTold() *wire.Op {
 	if c.stands() {
 		return c.Op // no operation is changed once it is bound
 	}
-	return &wire.Op{Kind: c.Op.Kind, Field: c.Op.Field, Value: c.Op.Value, Delta: c.Op.Delta, Min: c.Op.Min, Max: c.Op.Max, Refused: true}
+	return &wire.Op{Kind: c.Op.Kind, Field: c.Op.Field, Scale: c.Op.Scale, Value: c.Op.Value, Delta: c.Op.Delta, Min: c.Op.Min, Max: c.Op.Max, Refused: true}
 }

@@ -24,6 +24,9 @@ import (
 // repair, since repairs are counted, and the next hold may be too old as well.
 func (t *Attempt) withdrawLostCalls(seal *wire.Seal, stale *wire.Stale) (event, error) {
 	err := t.withdraw(nil, func(p *wire.PendingCall) bool { return stale.Undone || slices.Contains(stale.Aged, p.Effect) })
+	if len(stale.Aged) > 0 {
+		t.pendingCalls.agings++
+	}
 	if stale.Undone || slices.ContainsFunc(stale.Aged, func(effect uint64) bool { return slices.Contains(seal.Refusals, effect) }) {
 		return callsLost, err
 	}

@@ -65,6 +65,7 @@ type rig struct {
 	seals    []*wire.Seal
 	intents  *wire.Job           // the last that were pushed to a lane, whose verdicts are up to the story
 	before   func(*wire.Command) // is called, if set, before each command whose reply is awaited
+	after    func(*wire.Command) // likewise, while its reply is on its way
 }
 
 // onRig runs a story. tools are added to those of companyConfig.
@@ -77,7 +78,7 @@ func onRigWith(t *testing.T, config string, story func(*rig)) {
 		r.config, err = catalog.Parse("sluice.toml", []byte(config))
 		r.must(err)
 		r.gateway, err = gateway.Join(t.Context(), gateway.Config{
-			ID: 1, Catalog: r.config, Drivers: map[string]driver.Driver{"company": r.company},
+			ID: 1, Catalog: r.config, Drivers: map[string]driver.Driver{"company": r.company, "bank": r.company},
 			LeaderClient: rigLeaderClient{rig: r}, Identity: &wire.Identity{Cluster: "rig", Secret: []byte("secret")},
 		})
 		r.must(err)
@@ -184,6 +185,9 @@ func (u rigLeaderClient) Do(ctx context.Context, c *wire.Command) (*wire.Reply, 
 	}
 	select {
 	case reply := <-u.apply(c, 0):
+		if u.after != nil {
+			u.after(c)
+		}
 		return reply, nil
 	case <-ctx.Done():
 		return nil, ctx.Err()

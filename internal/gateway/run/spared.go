@@ -106,7 +106,7 @@ func (t *Attempt) restsOn(c *Call, read *snapshotRead) bool {
 
 // isObserved reports whether the lane can stop c. It cannot once a deciding call has been accepted.
 func (t *Attempt) isObserved(c *Call) bool {
-	decides := func(other *Call) bool { return other.counts() && other.Tool.Decides }
+	decides := func(other *Call) bool { return other != nil && other.counts() && other.Tool.Decides }
 	return c.Tool.InLane() && t.runner.observesTables() && !slices.ContainsFunc(t.calls, decides)
 }
 

@@ -19,9 +19,9 @@ const balanceRounds = 4
 // versionlessReads returns the run's reads that a decider will check by their values, and that rowsGot leaves out.
 func (t *Attempt) versionlessReads() (reads []*Call) {
 	seen := map[string]bool{}
-	for _, c := range t.calls {
+	for _, c := range t.calls[:t.placed()] { // as in beforeBalance
 		switch {
-		case c == nil || c.done != nil || !c.counts():
+		case c.done != nil || !c.counts():
 		case c.Search != nil && !c.Tool.Searches.Embedded(), c.opaqueRead() && c.Tool.Rechecked:
 			reads = append(reads, c)
 		case t.isGot(c) && !t.hasVersion(c) && !seen[c.Resources[0]]:

@@ -52,9 +52,10 @@ func TestACallersRequestsShareOneWatch(t *testing.T) {
 			r.want("it is", r.awaitJob("a"), api.Submission_WAITING)
 		}
 		last := start(r, func() api.Submission_State { return r.awaitJob("a") })
+		r.want("Watches", watches.Load(), 1)
 		r.cancelJob("a")
 		r.want("it ends as", last.result(), api.Submission_FAILED)
-		r.want("Watches", watches.Load(), 1)
+		r.want("Watches, with the one that reads the end", watches.Load(), 2)
 	})
 }
 
@@ -67,8 +68,10 @@ func TestAnEndBetweenTwoRequestsIsHeard(t *testing.T) {
 	})
 }
 
+var forgetfulConfig = strings.Replace(companyConfig, "[runtime]", "[runtime]\ntimeout = \"2s\"\nmax_timeout = \"2s\"\noutcome_memory = \"2s\"", 1)
+
 func TestAKeptWatchDoesNotAnswerForTheNextUseOfItsID(t *testing.T) {
-	onRigWith(t, strings.Replace(companyConfig, "[runtime]", "[runtime]\ntimeout = \"2s\"\nmax_timeout = \"2s\"\noutcome_memory = \"2s\"", 1), func(r *rig) {
+	onRigWith(t, forgetfulConfig, func(r *rig) {
 		r.submitJob("a", "1")
 		r.awaitJob("a")
 		r.cancelJob("a")
@@ -76,5 +79,25 @@ func TestAKeptWatchDoesNotAnswerForTheNextUseOfItsID(t *testing.T) {
 		r.submitJob("a", "2")
 		r.want("the second is", r.awaitJob("a"), api.Submission_WAITING)
 		time.Sleep(time.Minute) // until its Watch is dropped
+	})
+}
+
+func TestALateAnswerToAKeptWatchIsNotForTheNextUseOfItsID(t *testing.T) {
+	onRigWith(t, forgetfulConfig, func(r *rig) {
+		arrives := make(chan struct{})
+		r.after = func(c *wire.Command) {
+			if c.GetWatch() != nil && c.GetWatch().WaitMs != 0 {
+				<-arrives
+			}
+		}
+		r.submitJob("a", "1")
+		r.awaitJob("a")
+		r.cancelJob("a")
+		r.pass(5 * time.Second)
+		r.submitJob("a", "2")
+		second := start(r, func() api.Submission_State { return r.awaitJob("a") })
+		close(arrives)
+		time.Sleep(time.Minute) // until its Watch is dropped
+		r.want("the second is", second.result(), api.Submission_WAITING)
 	})
 }

@@ -39,9 +39,20 @@ func TestHeadroomFollowsTheLiveHeapAndTakesNothingFromAMemoryLimit(t *testing.T)
 	awaitGoal(t, 150, 200)
 }
 
-func TestALargeHeapMayDouble(t *testing.T) {
-	if got := gcPercent(3*creditBytes + creditBytes); got != 75 {
-		t.Errorf("got %d%% of the heap and the credit together", got)
+func TestAHeapMayDoubleUntilItIsLarge(t *testing.T) {
+	for credits, want := range map[uint64]int{1: 50, 4: 40} {
+		if got := gcPercent(credits*creditBytes+creditBytes, 0); got != want {
+			t.Errorf("a heap of %d credits grows by %d%% of it and the credit together", credits, got)
+		}
+	}
+}
+
+func TestAmpleGarbageIsBounded(t *testing.T) {
+	for _, c := range []struct{ liveMiB, ampleMiB, wantMiB uint64 }{{32, 1024, 384}, {128, 1024, 768}, {192, 576, 576}, {192, 192, 384}, {512, 1024, 1024}} {
+		counted := c.liveMiB<<20 + creditBytes
+		if got := counted * uint64(gcPercent(counted, c.ampleMiB<<20)) / 100 >> 20; got+10 < c.wantMiB || got > c.wantMiB+10 { // Go takes a whole percentage
+			t.Errorf("%+v: it grows by %d MiB", c, got)
+		}
 	}
 }
 

@@ -23,6 +23,8 @@ const (
 	calmSamples = 20
 	// Threads are added when they are busier than crowded, and taken away if the rest would be within roomy.
 	crowded, roomy = 0.9, 0.75
+	// While nobody else needs the machine, a load counts this many times, since busy threads make each task queue.
+	generosity = 2.2
 	// A thread that shares its core never looks busy, but is late: lateSamples of calmSamples, by over lateAfter.
 	// Another thread helps if the present ones are busier than starved. It then stays for warySamples.
 	lateAfter, lateSamples, starved, warySamples = 2 * time.Millisecond, 4, 0.3, 200
@@ -61,6 +63,8 @@ type reading struct {
 	cores float64       // in use, on average
 	late  time.Duration // the sample itself
 
+	spare bool // its neighbours are idle
+
 	collecting    bool // a collection is due, is under way or has just ended
 	collectionDue bool
 }
@@ -83,6 +87,9 @@ func (f *fitter) next(r reading) int {
 	}
 	if r.collecting {
 		return f.most
+	}
+	if r.spare {
+		r.cores *= generosity
 	}
 	f.samples, f.cores, f.wary = f.samples+1, f.cores+r.cores, max(f.wary-1, 0)
 	if r.late > lateAfter {
@@ -114,6 +121,7 @@ type gauge struct {
 	cpu     time.Duration
 	heap    float64
 	cycles  float64
+	others  neighbours
 
 	collecting atomic.Bool // from collect until its garbage is swept
 }
@@ -137,6 +145,7 @@ func (g *gauge) read(due time.Time) reading {
 	r := reading{
 		cores: float64(cpu-g.cpu) / float64(max(now.Sub(g.at), sampleEvery)),
 		late:  now.Sub(due),
+		spare: g.others.areIdle(now, cpu),
 	}
 	r.collectionDue = soon > live+collectAt*(goal-live) && !underWay
 	r.collecting = r.collectionDue || underWay || cycles != g.cycles

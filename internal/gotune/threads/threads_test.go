@@ -5,6 +5,8 @@ import (
 	"runtime/debug"
 	"testing"
 	"time"
+
+	"github.com/prometheus/procfs"
 )
 
 func feed(f *fitter, samples int, r reading) (threads int) {
@@ -35,9 +37,27 @@ func TestThreadsFollowTheLoad(t *testing.T) {
 		{"and so does one that would leave a thread fewer no room", 3 * calmSamples, reading{cores: 0.8}, 2},
 		{"a surge gets all within a few looks", 4, reading{cores: 10}, 10},
 		{"an idle process keeps the least", calmSamples, reading{}, 1},
+		{"a process that has its machine to itself is generous", 2 * calmSamples, reading{cores: 1, spare: true}, 3},
+		{"until others come", 2 * calmSamples, reading{cores: 1}, 2},
 	} {
 		if got := feed(f, step.samples, step.reading); got != step.want {
 			t.Fatalf("%s: %d threads, want %d", step.story, got, step.want)
+		}
+	}
+}
+
+func TestOnlyTheOthersMakeAMachineBusy(t *testing.T) {
+	var n neighbours
+	var total procfs.CPUStat
+	var own time.Duration
+	for _, second := range []struct {
+		idle, others, own float64
+		want              bool
+	}{{7.2, 2.8, 0, false}, {1, 2, 7, true}, {7.2, 2.8, 0, true}, {5, 4, 1, false}} {
+		total.Idle, total.User = total.Idle+second.idle, total.User+second.others+second.own
+		own += time.Duration(second.own) * time.Second
+		if n.take(total, own); n.idle != second.want {
+			t.Fatalf("%+v: idle is %v", second, n.idle)
 		}
 	}
 }

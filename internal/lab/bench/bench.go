@@ -57,6 +57,8 @@ type Options struct {
 	Progress, Results io.Writer
 	// DatabaseDelay is added to all that PostgreSQL sends to the gateways.
 	DatabaseDelay time.Duration
+	// Jitter makes the links as uneven as those between crowded hosts.
+	Jitter bool
 
 	onlyLoad bool // stop when the load ends
 }
@@ -185,6 +187,9 @@ func (r *run) record(ctx context.Context) (manifest history.Manifest, err error)
 	r.network = cluster.NewNetwork(r.workload.RTT)
 	defer r.network.Close()
 	r.network.Delay(anyDatabase, r.DatabaseDelay)
+	if r.Jitter {
+		r.network.Jitter()
+	}
 	if r.Synthetic != 0 {
 		if r.rig, err = r.newRig(); err != nil {
 			return manifest, err

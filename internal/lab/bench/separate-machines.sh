@@ -41,16 +41,17 @@ place() {
 	for i in $(seq $#); do [ "${!i}" != "$SELF" ] || echo "$i"; done
 }
 
-# profile saves a CPU profile of 10 s in each PROFILE_EVERY seconds.
+# profile saves a CPU profile of 10 s in each PROFILE_EVERY seconds, up to PROFILES times.
 profile() {
-	while sleep $((${PROFILE_EVERY:-60} - 10)); do
+	for _ in $(seq "${PROFILES:-10}"); do
+		sleep $((${PROFILE_EVERY:-60} - 10))
 		curl -sfm 20 -o "$logs/$1-$(date +%s).prof" "http://$SELF:$2/debug/pprof/profile?seconds=10" || true
 	done
 }
 
 metrics() {
 	while sleep 2; do
-		curl -sm 1 "http://$SELF:7420/metrics" | grep -E '^sluice_(commits|aborts|repairs|waiting|submi|lane|appl|gateway_(admission|refusals|aborts))' |
+		curl -sm 1 "http://$SELF:7420/metrics" | grep -E '^sluice_(commits|aborts|repairs|waiting|submi|running|replica_appl|gateway_(admission|refusals|aborts|database))' | grep -v ' 0$' |
 			sed "s/^/$(date +%s) /" || true
 	done
 }
@@ -72,7 +73,12 @@ database() {
 	start sessions sessions
 }
 
+packets() {
+	while sleep 5; do grep '^Tcp: [0-9]' /proc/net/snmp | awk -v now="$(date +%s)" '{ print now, "in", $11, "out", $12, "resent", $13 }'; done
+}
+
 start cpu vmstat -t 5
+start packets packets
 database inventory "${inventory[@]}"
 database ledger "${ledger[@]}"
 for stub in "carrier $CARRIER 7503" "email $EMAIL 7504"; do

@@ -42,6 +42,7 @@ type checker struct {
 	workload *workload.Workload
 	shapes   map[string]*workload.Shape
 	slack    history.Time // the allowed clock error
+	saga     bool         // writes are made at their calls and taken back, also in a database
 	parked   parked
 
 	commits     []commit // in epoch order, once ordered
@@ -57,6 +58,8 @@ type checker struct {
 	queues      map[history.Kind]*queue                   // of the services with a rate
 	mailsDue    map[string]history.Time                   // by memo, as far as its own workflow goes
 
+	pendingReads map[string][]*pendingRead // by key
+
 	w history.Workflow // the one being looked at
 }
 
@@ -69,6 +72,7 @@ func Check(h *history.History, file *workload.Workload) *Verdict {
 	c.readRows()
 	c.replay()
 	c.checkUncommittedRuns()
+	c.checkPendingReads()
 	c.checkUndelivered()
 	c.checkMailOrder()
 	c.checkAudit()
@@ -86,8 +90,9 @@ func Check(h *history.History, file *workload.Workload) *Verdict {
 // serial order: each run follows its shape; a committed workflow's entries, bookings
 // and mails took effect once, as it made them; and the others left none. It says
 // nothing of records or of what was read.
-func Unordered(h *history.History, file *workload.Workload) *Verdict {
+func Unordered(h *history.History, file *workload.Workload, saga bool) *Verdict {
 	c := newChecker(h, file)
+	c.saga = saga
 	c.readWorkflows()
 	for _, u := range c.undelivered {
 		if !u.applied {
@@ -106,16 +111,17 @@ func newChecker(h *history.History, file *workload.Workload) *checker {
 			OverdueLimit: overdueLimit(file),
 			Deliveries:   make([]Delivery, h.Len()),
 		},
-		history:   h,
-		workload:  file,
-		shapes:    map[string]*workload.Shape{},
-		slack:     history.Time(h.Manifest.ClockError.Microseconds()),
-		parked:    indexParked(h.Manifest.Parked),
-		keys:      map[string]*key{},
-		unsent:    map[string]int32{},
-		leftovers: map[string]int64{},
-		mailsDue:  map[string]history.Time{},
-		holders:   map[claim][]holder{},
+		history:      h,
+		workload:     file,
+		shapes:       map[string]*workload.Shape{},
+		slack:        history.Time(h.Manifest.ClockError.Microseconds()),
+		parked:       indexParked(h.Manifest.Parked),
+		keys:         map[string]*key{},
+		pendingReads: map[string][]*pendingRead{},
+		unsent:       map[string]int32{},
+		leftovers:    map[string]int64{},
+		mailsDue:     map[string]history.Time{},
+		holders:      map[claim][]holder{},
 	}
 	for _, shape := range file.Shapes {
 		c.shapes[shape.Name] = shape

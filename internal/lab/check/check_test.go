@@ -105,14 +105,15 @@ func (s *story) overtake(name string) {
 	beginAt(w, s.committed(name, earlier(w), sharing(w, 0)).Runs[0].BeginSent-ms)
 }
 
-// discardFencedRun has an earlier run of an attempt read what nobody has committed.
+// discardFencedRun has an earlier run of an attempt read what nobody has committed, and what another attempt has tried to write.
 func (s *story) discardFencedRun() *history.Run {
-	w := s.last(shape("buy"), ended(history.Aborted))
-	fenced := w.Runs[0]
-	fenced.Steps, fenced.Fenced, fenced.At = slices.Clone(fenced.Steps), true, fenced.At-1
-	fenced.Steps[0].Value += 10_000_000
+	w := s.last(shape("in-turn"), ended(history.Aborted))
+	fenced, tried := w.Runs[0], w.Runs[0]
+	fenced.Steps, fenced.Fenced, fenced.Ending = slices.Clone(fenced.Steps[:1]), true, history.Interrupted
+	fenced.Steps[0].Value, fenced.At = tried.Steps[1].Amount, fenced.At-1
+	tried.Attempt, tried.Ending, tried.At = tried.Attempt+1, history.Sealed, fenced.At-1
 	w.Runs[0].Run++
-	w.Runs, s.manifest.Chains = []history.Run{fenced, w.Runs[0]}, true
+	w.Runs, s.manifest.Chains = []history.Run{fenced, tried, w.Runs[0]}, true
 	return &w.Runs[0]
 }
 
@@ -219,6 +220,7 @@ var planted = []struct {
 		run.Steps[0].Value, run.Fenced = run.Steps[0].Value+10_000_000, true
 	}},
 	{"a fenced run that has asked a model", []Kind{DirtyRead, BrokenFence}, func(s *story) { s.discardFencedRun().Outward = true }},
+	{"a fenced run that read what nobody tried to write", []Kind{DirtyRead}, func(s *story) { s.discardFencedRun().Steps[0].Value++ }},
 	{"a run that is not fenced, where records chain", []Kind{DirtyRead}, func(s *story) { s.discardFencedRun().Fenced = false }},
 	{"a fenced decline that was told to its caller", []Kind{DirtyRead}, func(s *story) {
 		w := s.last(shape("buy"), ended(history.Aborted))

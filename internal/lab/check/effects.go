@@ -68,6 +68,11 @@ func (c *checker) checkReversibles(winner *history.Run) {
 			c.blame(StrayEffect, "its entry %s was changed or deleted at %s", e.Memo, c.since(e.Applied))
 			continue
 		}
+		if c.saga && e.Kind == history.Reversal && e.Key == "" { // of a deleted row, a database logs only the id
+			if i := slices.IndexFunc(all, func(r reversible) bool { return r.memo == parseMemo(e.Memo) }); i >= 0 {
+				e.Key, e.Amount = all[i].key, -all[i].amount
+			}
+		}
 		c.countReversible(&all, e)
 	}
 	if winner != nil {

@@ -109,7 +109,8 @@ func (c *checker) checkCalls(shape *workload.Shape, run *history.Run) bool {
 // key with just the steps that it should.
 func (c *checker) fits(shape *workload.Shape, steps []history.Step, i int) bool {
 	s, want := steps[i], shape.Steps[i]
-	if s.Verb.String() != string(want.Verb) || s.Refused && !isRefusable(s.Verb) {
+	refusable := isRefusable(s.Verb) || c.saga && s.Verb == history.Restock // by a constraint
+	if s.Verb.String() != string(want.Verb) || s.Refused && !refusable {
 		return false
 	}
 	if want.Slot == workload.NoSlot {

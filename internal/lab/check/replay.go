@@ -225,10 +225,10 @@ func explains(run *history.Run, i int, value int64) bool {
 
 // checkReads sees that each record's value had been committed. It may be stale, since
 // only a commit validates it; and a stub's balance may show entries that are pending.
-// A fenced run that was discarded is excused its records, but not its balances, since no account chains.
+// A fenced run that was discarded may also have had a pending value, but not of a balance, since no account chains.
 func (c *checker) checkReads(run *history.Run, discarded bool) {
 	for i, s := range run.Steps {
-		if !isExactRead(s.Verb) || s.Verb == history.Balance && !c.buffersEntries() || s.Verb == history.Get && discarded {
+		if !isExactRead(s.Verb) || s.Verb == history.Balance && !c.buffersEntries() {
 			continue
 		}
 		k := c.key(s.Key)
@@ -236,7 +236,9 @@ func (c *checker) checkReads(run *history.Run, discarded bool) {
 		for n >= 0 && !explains(run, i, k.after(n)) {
 			n--
 		}
-		if n < 0 {
+		if n < 0 && s.Verb == history.Get && discarded {
+			c.notePendingRead(run, i)
+		} else if n < 0 {
 			c.blame(DirtyRead, "run %v: %s, which no commit had written by %s", run.RunID, describe(i, s), c.since(run.At))
 		}
 	}

@@ -181,7 +181,7 @@ func (c *checker) dateEntries(this *commit) {
 }
 
 // buffersEntries says whether charges and credits take effect at the commit, and not at the call.
-func (c *checker) buffersEntries() bool { return c.workload.InPostgres(workload.Ledger) }
+func (c *checker) buffersEntries() bool { return c.workload.InPostgres(workload.Ledger) && !c.saga }
 
 // checkAudit sees that the audit table has each of the replay's writes to a record, in order, with the value before it.
 // A workflow's step that stores what the row already holds updates nothing, and so has no row there. An outsider's does.

@@ -36,7 +36,7 @@ const (
 	// NotSerial: a committed workflow was told something other than what the replay
 	// in epoch order gives.
 	NotSerial Kind = "not serial"
-	// DirtyRead: a run that did not commit read a value that no commit had written. Only a fenced run that was discarded may.
+	// DirtyRead: a run that did not commit read a value that no commit had written. Only a fenced run that was discarded may, if a workflow was trying to write it.
 	DirtyRead Kind = "dirty read"
 	// BrokenFence: a fenced run paid for a model step or waited for a service, or no collection chains.
 	BrokenFence Kind = "broken fence"

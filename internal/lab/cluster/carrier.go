@@ -141,7 +141,7 @@ func (c *carrier) receive(sockets []int) {
 		if len(p.segments) == 0 {
 			c.holding = append(c.holding, p)
 		}
-		p.segments, p.size = append(p.segments, segment{data, arrival(c.stamp[:stamped]).Add(p.route.latency(p.sender))}), p.size+len(data)
+		p.segments, p.size = append(p.segments, segment{data, p.route.due(p.sender, arrival(c.stamp[:stamped]))}), p.size+len(data)
 		c.watch(p)
 	}
 }

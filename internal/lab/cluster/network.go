@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -16,6 +17,8 @@ type Network struct {
 	ctx   context.Context
 	close context.CancelFunc
 	rtt   time.Duration
+
+	jitters atomic.Bool // see jitter.go
 
 	mu          sync.Mutex
 	carriers    []*carrier     // each is started for its first connection

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -41,7 +42,7 @@ func parseDatabases(text string) databases {
 
 // startDatabases returns a stop that must be called even after an error.
 func startDatabases(ctx context.Context, w *workload.Workload, standbys bool) (all databases, stop func(), err error) {
-	network := cluster.NewNetwork(w.RTT)
+	network := cluster.NewNetwork(cmp.Or(*rtt, w.RTT))
 	var servers []*postgres.Server
 	all, stop = databases{}, func() {
 		network.Close()
@@ -77,6 +78,9 @@ func startDatabases(ctx context.Context, w *workload.Workload, standbys bool) (a
 		if err != nil {
 			break
 		}
+	}
+	if *jitter {
+		network.Jitter()
 	}
 	return all, stop, err
 }

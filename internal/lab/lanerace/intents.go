@@ -19,6 +19,8 @@ type flow struct {
 	workload.Plan
 	overwrites []string // the keys
 	waitsFor   int      // how many of those other flows have, or wait for ahead of it
+	watched    bool     // see watch.go
+	released   bool     // it has left the queues of those rows
 
 	sent   time.Time // its last intent
 	totals           // if that is accepted

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/jackc/pgx/v5/pgxpool"
+
 	"sluice/internal/gateway/relay"
 	"sluice/internal/lab/workload"
 	"sluice/internal/transport/wire"
@@ -21,6 +23,7 @@ type fakeLog struct {
 	workload *workload.Workload
 	summed   []string // the keyspaces of totals.added
 	pool     *relay.Pool
+	loads    *pgxpool.Pool // of the inventory
 	reports  chan *wire.Verdicts
 	stop     context.CancelCauseFunc
 
@@ -62,6 +65,7 @@ func (l *fakeLog) seal(f *flow) {
 	for _, key := range f.overwrites {
 		if l.queues[key] = append(l.queues[key], f); len(l.queues[key]) > 1 {
 			f.waitsFor++
+			l.watch(l.queues[key][0])
 		}
 	}
 	if f.waitsFor == 0 {
@@ -79,6 +83,7 @@ func (l *fakeLog) push() {
 		f := l.ready[0]
 		intent := l.intentOf(f)
 		f.sent, l.lane = time.Now(), append(l.lane, f)
+		l.watch(f)
 		intent.Number = l.decided + uint64(len(l.lane))
 		intent.Id, news.Issued, news.Intents = intent.Number, intent.Number, append(news.Intents, intent)
 	}
@@ -102,17 +107,29 @@ func (l *fakeLog) apply(report *wire.Verdicts) {
 		f := l.lane[0]
 		l.lane = l.lane[1:]
 		l.figures.note(f, v)
+		f.watched = false
 		for _, row := range v.Rows {
 			if _, key, _ := strings.Cut(row.Resource, "/"); slices.Contains(f.overwrites, key) {
 				l.values[key], _ = record.Number(row.Value, "n")
 			}
 		}
-		if v.Kind == wire.Verdict_STALE && v.Step > 0 && l.isNews(f, v) || v.Kind == wire.Verdict_BUSY {
+		if v.Kind == wire.Verdict_ACCEPTED {
+			l.added, l.entries = l.added+f.added, l.entries+f.entries
+		}
+		switch again := v.Kind == wire.Verdict_STALE && v.Step > 0 && l.isNews(f, v) || v.Kind == wire.Verdict_BUSY; {
+		case f.released: // if it is stale, another program has made the same change
+		case again:
 			repaired = append(repaired, f)
-		} else {
-			repaired = append(repaired, l.end(f, v)...)
+		default:
+			repaired = append(repaired, l.release(f)...)
 		}
 	}
+	l.repair(repaired)
+	l.push()
+}
+
+// repair makes some flows ready, after a time. The log is locked.
+func (l *fakeLog) repair(repaired []*flow) {
 	if l.repairing += len(repaired); len(repaired) > 0 {
 		time.AfterFunc(*repair, func() {
 			l.mu.Lock()
@@ -121,7 +138,6 @@ func (l *fakeLog) apply(report *wire.Verdicts) {
 			l.push()
 		})
 	}
-	l.push()
 }
 
 // isNews reports whether a stale verdict is about a row that its flow overwrites. Otherwise an add was out of its bounds, and the flow declines.
@@ -129,11 +145,9 @@ func (l *fakeLog) isNews(f *flow, v *wire.Verdict) bool {
 	return slices.ContainsFunc(f.overwrites, func(key string) bool { return strings.Contains(v.Reason, "/"+key+" ") })
 }
 
-// end returns the flows that have waited only for this one.
-func (l *fakeLog) end(f *flow, v *wire.Verdict) (next []*flow) {
-	if v.Kind == wire.Verdict_ACCEPTED {
-		l.added, l.entries = l.added+f.added, l.entries+f.entries
-	}
+// release returns the flows that have waited only for this one.
+func (l *fakeLog) release(f *flow) (next []*flow) {
+	f.released, f.watched = true, false
 	for _, key := range f.overwrites {
 		queue := l.queues[key][1:]
 		l.figures.noteTurn(key, len(queue) > 0)

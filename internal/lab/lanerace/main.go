@@ -27,9 +27,11 @@ import (
 var (
 	rates    = flag.String("rates", "3000,0", "intents a second, for one race after another")
 	length   = flag.Duration("for", 5*time.Second, "how long each race is measured")
-	repair   = flag.Duration("repair", 8*time.Millisecond, "the time from a verdict to the next intent that overwrites the same row")
-	window   = flag.Int("window", 2048, "the most intents in the lane")
+	repair   = flag.Duration("repair", 10*time.Millisecond, "the time from a load that shows an overwrite to the row's next intent")
+	window   = flag.Int("window", 4096, "the most intents in the lane")
 	standbys = flag.Bool("standbys", false, "give each database a synchronous standby")
+	rtt      = flag.Duration("rtt", 0, "the round trip to each server, if not the workload's")
+	jitter   = flag.Bool("jitter", false, "make that as uneven as between crowded hosts: 2 ms become 2 to 4, and 25 at p99")
 	serve    = flag.Bool("serve", false, "only run the databases, until Ctrl-C")
 	running  = flag.String("databases", "", "use those of a run with -serve")
 	profile  = flag.String("profile", "", "write a profile of the races to this file")

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/jackc/pgx/v5/pgxpool"
 	"github.com/prometheus/procfs"
 
 	"sluice/internal/gateway/driver"
@@ -37,6 +38,10 @@ func race(ctx context.Context, w *workload.Workload, all databases, rate float64
 	if err != nil {
 		return err
 	}
+	if l.loads, err = pgxpool.New(ctx, all[workload.Inventory][:1].URL()); err != nil {
+		return err
+	}
+	defer l.loads.Close()
 	tools, err := all.catalog()
 	if err != nil {
 		return err

@@ -179,7 +179,7 @@ var mutants = []mutant{
 		{"range m.attempts.Branches(command.Attempt.Workflow)", "range m.attempts.Branches(command.Attempt.Workflow)[:0]"},
 	}},
 	{name: "wait-borrows-its-command", file: "internal/txn/wait.go", edits: []edit{
-		{"kept := m.attempts.Copy(t, w)", "kept := &wire.Wait{Gateway: w.Gateway, Command: w.Command, SinceUs: w.SinceUs}"},
+		{"kept, size := m.attempts.Copy(t, w)", "kept, size := &wire.Wait{Gateway: w.Gateway, Command: w.Command, SinceUs: w.SinceUs}, w.Command.SizeVT()"},
 	}},
 	{name: "no-compensation", file: "internal/txn/undo.go", bench: true, edits: []edit{
 		{"if mayStand(c) {", "if m.handToOutbox(c); !t.Decided && (c.Result == nil || c.Result.Kind == wire.Result_DONE) {"},
@@ -338,6 +338,12 @@ var mutants = []mutant{
 	}},
 	{name: "no-escrow", file: "internal/txn/escrow.go", edits: []edit{
 		{"cmp.Or(m.displacedOn(t, a), ", "cmp.Or("},
+	}},
+	{name: "sum-lacks-a-new-escrow", file: "internal/txn/claims/claims.go", edits: []edit{
+		{"margin.Count(answers, +1)", "margin.Count(nil, +1)"},
+	}},
+	{name: "deferred-lock-is-never-found", file: "internal/txn/frontier/handles.go", edits: []edit{
+		{"\t\tt.indexDeferred(class)\n", ""},
 	}},
 	{name: "top-ups-pass-waiting-debits", file: "internal/txn/escrow.go", edits: []edit{
 		{", m.accounts.Prolonged(t, a))", ")"},

@@ -28,7 +28,11 @@ func main() {
 	only := flag.String("only", "", "the `names` of the mutants to try, between commas (default: all)")
 	parallel := flag.Int("parallel", 2, "how many to try at once")
 	logs := flag.String("logs", "bin/mutants", "the `directory` for each suite's output")
+	byOracle := flag.Bool("oracle", false, "try the breaks of promises with admitted/oracle.py alone, on the PostgreSQL that PG_BIN names")
 	flag.Parse()
+	if *byOracle {
+		suites, *only = []suite{oracleSuite}, cmp.Or(*only, oracleMutants)
+	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
 	defer stop()
 	if err := run(ctx, *only, max(*parallel, 1), *logs); err != nil {

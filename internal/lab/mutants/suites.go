@@ -59,7 +59,7 @@ var suites = []suite{
 	{"gateway's fence", goTest("./internal/node", "-tags=integration", "-run=TestAGatewayKeepsTheFence")},
 	{"node", goTest("./internal/node")},
 	{"snapshots", goTest("./internal/node", "-tags=integration", "-run=TestSnapshotsOfADatabase")},
-	{"promises", goTest("./internal/node", "-tags=integration", "-run=TestABookingMayRead|TestASweepEnds|TestCodeThatMayRead")},
+	{"promises", goTest("./internal/node", "-tags=integration", "-run=TestABookingMayRead|TestASweepEnds|TestCodeThatMayRead|TestDoneRolls|TestNoTwoBookings")},
 	{"pgdriver", goTest("./internal/gateway/driver/pgdriver", "-tags=integration")},
 	{"faults", goTest("./internal/lab/faulttest", "-run=TestFixedSeeds")},
 	{benchSuite, withBinary(bench)},

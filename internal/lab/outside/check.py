@@ -305,6 +305,9 @@ class Check:
                     self.rule("a node ends after SIGTERM", True)
             elif event["k"] == "in_doubt":
                 self.figures["faults beside a prepared transaction"] += 1
+            elif event["k"] == "figures":
+                self.figures.update(event["figures"])
+                self.counts.update(event.get("passed", {}))
             elif event["k"] == "replay":
                 self.figures["replayed"] += sum(map(int, re.findall(r"Replayed (\d+)", event["said"])))
             elif event["k"] == "died":

@@ -14,6 +14,7 @@ import corners
 import directed
 import probes
 import reports.trial
+import rush
 import shipments
 import stages.trial
 from check import of
@@ -28,7 +29,7 @@ from scheduling.trial import Trial as Scheduling
 WORKERS = ["go1", "go2", "go3", "py1", "ts1"]
 DRAIN_LIMIT = 150
 PROBES = probes.PROBES | corners.PROBES | directed.PROBES | shipments.TRIALS | reports.trial.PROBES
-PROBES |= cases.trials.PROBES
+PROBES |= cases.trials.PROBES | rush.TRIALS
 
 
 def load(c, rate, noise, postgres=0.15, keys=None, **mix):

@@ -16,7 +16,7 @@ import (
 func (t table) addHeld() []string {
 	const pins = "CREATE TABLE sluice_pins_%s (cluster text NOT NULL, promise bigint NOT NULL, held bigint NOT NULL, key1 text) WITH (vacuum_truncate = off)"
 	room := pgdriver.Room{Table: t.name, Pins: "public.sluice_pins_" + t.name, Column: t.column, Limit: math.MaxInt64, IsOwnPin: "pin.key1 = new.key"}
-	return []string{"ALTER TABLE " + t.name + " ADD held bigint NOT NULL DEFAULT 0, ADD CHECK (" + t.column + " >= 0), " + pgdriver.HeldCheck(t.column, "held", 0),
+	return []string{"ALTER TABLE " + t.name + " ADD held bigint NOT NULL DEFAULT 0, ADD CHECK (" + t.column + " >= 0), " + pgdriver.HeldCheck(t.column, "held", "0"),
 		fmt.Sprintf(pins, t.name), "CREATE INDEX ON sluice_pins_" + t.name + " (promise)", room.Statements(), keep(t.name, "key", "held")}
 }
 

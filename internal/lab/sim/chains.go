@@ -2,8 +2,10 @@ package sim
 
 import (
 	"slices"
+	"time"
 
 	"sluice/api"
+	"sluice/internal/transport/wire"
 )
 
 // FirstSeedWithChains starts a range of 1e12 seeds in which the stock chains, and most workflows overwrite one of its rows.
@@ -93,4 +95,16 @@ func (p *promises) checkFencedEnd(r *run, outcome *api.Outcome) {
 	case outcome.Error.GetCode() == api.Error_REFUSED_AT_COMMIT:
 		p.world.fail("%v is fenced, and is told of a refusal that may follow from a pending value", r)
 	}
+}
+
+func (s *peerLink) serveLetter(q *wire.Query) {
+	w := s.leaderClient.world
+	s.replica.mailbox.Serve(q, func(reply *wire.Reply) {
+		if len(reply.Bases) > 0 {
+			w.count("chain: a value came through the mailbox")
+		} else if q.GetLetter().WithinUs > 0 {
+			w.count("chain: a ticket was lost")
+		}
+		s.reply(reply)
+	}, func(d time.Duration, f func()) { w.after(s.replica.process, d, f) })
 }

@@ -14,5 +14,6 @@ func TestBatchesFollowEachOtherAtASlowDatabase(t *testing.T) {
 		*p = calmPlan(100 * ms)
 		p.Workflows, p.Steps, p.Keys, p.Storm, p.Tools = 48, 4, 2, 8000*ms, []string{"get", "restock"}
 		p.Deciding = decidingPlan{Store: decidesInLane, Headroom: 1e9, OtherEvery: 50 * ms, Line: true}
-	}).mustReach(t, "line: a follower committed", "line: a follower started ahead of its turn", "line: a follower had no turn")
+	}).mustReach(t, "line: a follower committed", "line: a follower started ahead of its turn", "line: a follower had no turn",
+		"line: an open follower took more intents")
 }

@@ -347,7 +347,7 @@ func (s *service) decideNext(intent driver.Intent, decide func(driver.Intent) *w
 		db.stored[v.Number] = v
 	} else if intent.Pass.Kind == wire.Pass_PROMISE {
 		w.notePromise(seal, intent)
-	} else if !w.sealed[seal].declines && intent.Pass.Kind.Writes() {
+	} else if !w.sealed[seal].declines && intent.Pass.Kind.Writes() && !intent.Pass.LeavesEarlySteps() {
 		w.db.unplaced = append(w.db.unplaced, transaction{seal: seal, rows: stockOf(intent)})
 	}
 	w.count("database: a verdict of " + v.Kind.String())
@@ -433,6 +433,9 @@ func (w *world) applySteps(after *state, steps []driver.Step) (v *wire.Verdict, 
 		v.Step = uint32(i + 1)
 		if step.Call == nil {
 			v.Kind, v.Found = w.operateOn(after, step)
+			if v.Kind == wire.Verdict_BUSY && w.db.locked[(&call{Path: step.Key}).leaf()] == 0 {
+				v.Readiness = wire.Readiness_HELD
+			}
 			continue
 		}
 		c := &call{tool: toolNamed(step.Call.Tool.Name)}

@@ -162,6 +162,10 @@ func (w *world) makeStranded(e *wire.Effect) bool {
 		w.fail("%s is parked, though it has committed with no tool that has changed: %s", e.Workflow, e.Parked.Reason)
 		return false
 	}
+	if e.Links.Lost.GetPass().LeavesEarlySteps() { // here the other apply makes all the steps
+		p.byHand[e.Id] = false
+		return true
+	}
 	var intent driver.Intent
 	for seal, request := range w.sealed {
 		if accepted, ok := p.accepted[seal]; ok && request.run == r {
@@ -478,7 +482,7 @@ func (c replicatedCaller) decideOrRecall(batch *driver.Batch, intent driver.Inte
 			v = c.finishByHand(intent, v)
 		} else if v.Kind == wire.Verdict_ACCEPTED {
 			p.noteScans(intent)
-			if intent.Pass.Kind.Writes() {
+			if intent.Pass.Kind.Writes() && !intent.Pass.LeavesEarlySteps() {
 				p.accepted[w.audit.intents[intent.ID]] = intent
 			}
 		}

@@ -245,7 +245,8 @@ func (s *service) endPrepared(token uint64, commit bool) driver.Answer {
 	return driver.Answer{Kind: driver.Done}
 }
 
-// placeLast follows the commit of a prepared part. In the stock, what another program has written since the verdict comes before it:
+// placeLast follows the commit of a prepared part. In the stock, what another program has written since the verdict comes before it,
+// unless a later intent lies between:
 //
 //	the board commits A, whose row of the stock is only prepared     another program writes a second row     a snapshot sees that, and not A
 func (s *service) placeLast(intent driver.Intent) {
@@ -254,8 +255,9 @@ func (s *service) placeLast(intent driver.Intent) {
 		return t.other == nil && !t.onlyPromised && t.seal == w.audit.intents[intent.ID]
 	})
 	if i >= 0 && s == w.services["store"] {
-		t := w.db.unplaced[i]
-		w.db.unplaced = append(slices.Delete(w.db.unplaced, i, i+1), t)
+		for list := w.db.unplaced; i+1 < len(list) && list[i+1].other != nil; i++ {
+			list[i], list[i+1] = list[i+1], list[i]
+		}
 	}
 }
 

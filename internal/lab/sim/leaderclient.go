@@ -119,6 +119,10 @@ func (s *peerLink) send(r *request) {
 		case r.query:
 			q := new(wire.Query)
 			must(q.UnmarshalVT(r.payload))
+			if q.GetLetter() != nil {
+				s.serveLetter(q)
+				return
+			}
 			reply := s.replica.applier.Query(q)
 			s.leaderClient.group.audit.asked(s.replica, q, reply)
 			s.reply(reply)

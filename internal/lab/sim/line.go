@@ -3,6 +3,7 @@ package sim
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"sluice/internal/gateway/driver"
@@ -42,17 +43,11 @@ func (c caller) inLine(ctx context.Context, deadline time.Time, batch *driver.Ba
 		return decide(0)
 	}
 	defer w.wakeAll(w.current.owner)
-	taken := 0
+	taken, hasTurn := 0, false
 	if w.chance(0.9) { // or else its intents do not fold
-		taken = w.countOf(batch, 0)
-		rows := batch.Intents[:taken]
-		place.Take(taken, 1+w.rand.IntN(4), func(row line.Row) bool {
-			return slices.ContainsFunc(rows, func(in driver.Intent) bool {
-				return slices.ContainsFunc(in.Steps, func(step driver.Step) bool { return step.Key == row.Key })
-			})
-		})
+		taken, hasTurn = c.awaitTurn(ctx, batch, w.countOf(batch, 0))
 	}
-	hasTurn := taken > 0 && c.awaitTurn(ctx, deadline, batch, taken, isNext)
+	hasTurn = hasTurn && c.lockLane(ctx, deadline, batch, isNext)
 	switch {
 	case !hasTurn && place.Follows():
 		w.count("line: a follower had no turn")
@@ -62,7 +57,7 @@ func (c caller) inLine(ctx context.Context, deadline time.Time, batch *driver.Ba
 		place.GoAlone(ctx)
 		return decide(0)
 	}
-	c.reach(batch, line.Begun, taken)
+	c.reach(batch, line.Locked, taken)
 	_ = w.sleep(ctx, w.upTo(c.Latency)) // it judges; decide notices the end of ctx
 	verdicts, answer := decide(taken)
 	if place.Follows() && len(verdicts) > 0 {
@@ -73,19 +68,53 @@ func (c caller) inLine(ctx context.Context, deadline time.Time, batch *driver.Ba
 	return verdicts, answer
 }
 
-func (c caller) awaitTurn(ctx context.Context, deadline time.Time, batch *driver.Batch, taken int, isNext func() bool) bool {
-	looks := 1
-	if place := batch.Place(); place.Follows() {
-		looks = turnLooks
-		for _, stage := range []line.Stage{line.Begun, line.Committing} {
-			switch ahead := place.Await(ctx, stage, idleTimeout); {
-			case ahead < stage, ahead == line.Broken:
-				return false
-			case ahead < line.Committing:
-				c.world.count("line: a follower started ahead of its turn")
-				c.reach(batch, line.Begun, taken)
-			}
+// awaitTurn takes a batch's first intents, and returns how many it has by its turn.
+func (c caller) awaitTurn(ctx context.Context, batch *driver.Batch, taken int) (_ int, hasTurn bool) {
+	w, place := c.world, batch.Place()
+	lead := sync.OnceFunc(func() {
+		rows := batch.Intents[:taken]
+		place.Take(taken, 1+w.rand.IntN(4), func(row line.Row) bool {
+			return slices.ContainsFunc(rows, func(in driver.Intent) bool {
+				return slices.ContainsFunc(in.Steps, func(step driver.Step) bool { return step.Key == row.Key })
+			})
+		})
+	})
+	work := line.Work{Undone: taken, Least: 1, Trip: w.upTo(c.Latency)}
+	if taken == len(batch.Intents) {
+		work.Room = w.rand.IntN(8)
+	}
+	for place.Follows() {
+		move, more := place.Next(ctx, work, idleTimeout)
+		if taken, work.Room = taken+len(more), work.Room-len(more); len(more) > 0 {
+			w.count("line: an open follower took more intents")
 		}
+		switch move {
+		case line.GiveWay:
+			return 0, false
+		case line.Turn:
+			lead()
+			return taken, true
+		case line.Close:
+			work.Room = 0
+			lead()
+		case line.Slice:
+			w.count("line: a follower started ahead of its turn")
+			_ = w.sleep(ctx, work.Trip) // Next notices the end of ctx
+			work.Undone = 0
+		}
+		if work.Undone == 0 {
+			c.reach(batch, line.Begun, taken)
+		}
+		w.wakeAll(w.current.owner)
+	}
+	lead()
+	return taken, true
+}
+
+func (c caller) lockLane(ctx context.Context, deadline time.Time, batch *driver.Batch, isNext func() bool) bool {
+	looks := 1
+	if batch.Place().Follows() {
+		looks = turnLooks
 	}
 	for range looks {
 		answer := c.request(ctx, deadline, false, func() driver.Answer {

@@ -8,6 +8,7 @@ import (
 
 	"sluice/internal/replica/core"
 	"sluice/internal/replica/health"
+	"sluice/internal/replica/mailbox"
 	"sluice/internal/transport/wire"
 )
 
@@ -46,6 +47,7 @@ type replica struct {
 	installed func()
 
 	gateways  health.Gateways
+	mailbox   mailbox.Box
 	peerLinks map[sessionKey]*peerLink
 	proposals []proposal
 }

@@ -92,6 +92,9 @@ func (w *world) applyPass(after *state, pass driver.Pass, steps []driver.Step) (
 	case wire.Pass_PROMISE:
 		return w.promise(after, pass, steps), nil
 	case wire.Pass_APPLY:
+		if pass.LeavesEarlySteps() { // here the other apply makes all the steps
+			return &wire.Verdict{Kind: wire.Verdict_ACCEPTED}, nil
+		}
 		if shares && !after.pins.has(pass.Promise) && !w.plan.Failovers {
 			return &wire.Verdict{Kind: wire.Verdict_STALE, Reason: "it has no reservation"}, nil
 		}
@@ -103,7 +106,7 @@ func (w *world) applyPass(after *state, pass driver.Pass, steps []driver.Step) (
 }
 
 // Prepare implements driver.Preparer. The steps are only judged, and their rows kept from the other program.
-func (c caller) Prepare(ctx context.Context, deadline time.Time, intent *driver.Intent, _ bool) *wire.Verdict {
+func (c caller) Prepare(ctx context.Context, deadline time.Time, intent *driver.Intent, _ driver.Floor, _ driver.Rest) *wire.Verdict {
 	w, verdicts := c.world, []*wire.Verdict(nil)
 	answer := c.request(ctx, deadline, true, func() driver.Answer {
 		if c.name == w.plan.Deciding.Unprepared {

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"sluice/internal/catalog"
-	"sluice/internal/lab/knownbug"
 	"sluice/internal/replica/core"
 )
 
@@ -62,9 +61,6 @@ func TestASubmittedWorkflowThatHangsOutlivesItsGateway(t *testing.T) {
 
 // Far more workflows use one record and one opaque resource than can take turns there. A full queue is to refuse them, and not keep them until their deadlines.
 func TestACrowdIsRefusedBeforeItsDeadlines(t *testing.T) {
-	if knownbug.Open(t, "crowded-drains-only-by-deadlines", "attempts have waited until their deadlines") {
-		return
-	}
 	p := calmPlan(2 * ms)
 	p.Workflows, p.Steps, p.Think, p.Tools = 500, 4, 300*ms, []string{"get", "put", "swap"}
 	p.Storm, p.Queue, p.Timeout = 4000*ms, 300*ms, 9000*ms // a tenth of the times in the outside check

@@ -42,6 +42,9 @@ func (p *plan) drawStages(seed uint64) {
 
 // refusesForStages makes refusals common where stages may hear of them.
 func (w *world) refusesForStages(sent *driver.Call) bool {
+	if w.plan.Holds.Crowded && needsOption(sent.Tool) { // a purchase that an operator retries has lost its place in the backlog
+		return false
+	}
 	return w.plan.Stages.Effects && sent.Tool.Held() && w.stormy() && w.chance(0.2)
 }
 

@@ -28,15 +28,17 @@ const flushEvery = 200 * time.Millisecond
 
 // Recorder is a replica.Tap. It is never closed: a replica is killed, and its last frame may be torn.
 type Recorder struct {
-	out            *bufio.Writer
-	began, flushed time.Time
-	ended          bool
+	out     *bufio.Writer
+	age     func() time.Duration
+	flushed time.Time
+	ended   bool
 }
 
 // NewRecorder starts a tape in dir, for a replica whose disk is empty.
 func NewRecorder(dir string) (*Recorder, error) {
 	file, err := os.Create(filepath.Join(dir, fmt.Sprint(os.Getpid(), ".tape")))
-	return &Recorder{out: bufio.NewWriterSize(file, 4<<20), began: time.Now()}, err
+	began := time.Now()
+	return &Recorder{out: bufio.NewWriterSize(file, 4<<20), age: func() time.Duration { return time.Since(began) }}, err
 }
 
 // Task records a task's entries. A snapshot ends the tape.
@@ -65,7 +67,7 @@ func (r *Recorder) put(kind byte, data []byte) {
 	if r.ended {
 		return
 	}
-	head := binary.AppendUvarint(append(r.out.AvailableBuffer(), kind), uint64(time.Since(r.began).Milliseconds()))
+	head := binary.AppendUvarint(append(r.out.AvailableBuffer(), kind), uint64(r.age().Milliseconds()))
 	_, _ = r.out.Write(binary.AppendUvarint(head, uint64(len(data))))
 	_, _ = r.out.Write(data)
 }

@@ -18,6 +18,7 @@ type Batch struct {
 const (
 	fieldElapsed, fieldWall, fieldBatches = 1, 2, 3
 	fieldLeadership, fieldCommitted       = 100, 7600
+	fieldLag                              = 13100
 	fieldGateway, fieldCommands           = 1, 2
 )
 
@@ -33,7 +34,10 @@ func EncodeCommand(c *wire.Command) ([]byte, error) {
 	return b, err
 }
 
-func encodeEntry(elapsed time.Duration, wallMs int64, leadership, committed uint64, batches []Batch) []byte {
+// leastLag is about what one entry takes, and is not noted.
+const leastLag = 2 * time.Millisecond
+
+func encodeEntry(elapsed, lag time.Duration, wallMs int64, leadership, committed uint64, batches []Batch) []byte {
 	const room = 24 // for the tags and numbers of an entry or a batch
 	size := 2 * room
 	for _, batch := range batches {
@@ -44,6 +48,10 @@ func encodeEntry(elapsed time.Duration, wallMs int64, leadership, committed uint
 	b = protowire.AppendVarint(b, uint64(elapsed.Microseconds()))
 	b = protowire.AppendTag(b, fieldWall, protowire.VarintType)
 	b = protowire.AppendVarint(b, uint64(wallMs))
+	if lag > leastLag {
+		b = protowire.AppendTag(b, fieldLag, protowire.VarintType)
+		b = protowire.AppendVarint(b, uint64(lag.Microseconds()))
+	}
 	if committed != 0 {
 		b = protowire.AppendTag(b, fieldCommitted, protowire.VarintType)
 		b = protowire.AppendVarint(b, committed)

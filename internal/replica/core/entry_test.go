@@ -19,7 +19,7 @@ func TestSplicedEntryDecodesWithoutItsBadBatch(t *testing.T) {
 		}
 		good = append(good, encoded...)
 	}
-	got := wire.Whole(new(wire.Decoder).EntryInParts(encodeEntry(time.Millisecond, 99, 7, 0, []Batch{{1, good}, {2, good[:5]}, {3, good}}), 1))
+	got := wire.Whole(new(wire.Decoder).EntryInParts(encodeEntry(time.Millisecond, 0, 99, 7, 0, []Batch{{1, good}, {2, good[:5]}, {3, good}}), 1))
 	want := &wire.Entry{ElapsedUs: 1000, WallMs: 99, Leadership: 7, Batches: []*wire.Batch{
 		{Gateway: 1, Commands: commands}, {Gateway: 3, Commands: commands},
 	}}
@@ -30,7 +30,7 @@ func TestSplicedEntryDecodesWithoutItsBadBatch(t *testing.T) {
 
 func FuzzDecoders(f *testing.F) {
 	f.Add(Message{Hello: &Hello{Term: 3}}.Append(nil))
-	f.Add(encodeEntry(1, 2, 7, 0, []Batch{{1, []byte{0x12, 2, 8, 1}}}))
+	f.Add(encodeEntry(1, time.Second, 2, 7, 0, []Batch{{1, []byte{0x12, 2, 8, 1}}}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		wire.Whole(new(wire.Decoder).EntryInParts(data, 1))
 		_ = Chunk(data).Each(func(_, _ []byte) error { return nil })

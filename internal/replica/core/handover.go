@@ -36,6 +36,8 @@ type Health struct {
 	Write, Task time.Duration // what one typically takes, or the one under way has taken
 	State       health.State
 	Excuses     time.Duration // a leader whose delay is not much worse than this stays
+	// Spare is how much of the last spareWindow it did not spend on applying entries. It is 0 until that is known.
+	Spare time.Duration
 }
 
 // Slow reports whether the replica has been much worse than another for long enough not to lead.
@@ -44,6 +46,7 @@ func (h Health) Slow() bool { return h.State >= health.Slow }
 type checkup struct {
 	health        Health
 	writes, tasks stopwatch
+	spare         spareMeter
 	verdict       health.Verdict
 
 	handoverTo      uint64
@@ -85,12 +88,15 @@ func (n *Node) delayOf(h Health, stuck bool) time.Duration {
 	return delay
 }
 
-func (n *Node) delay() time.Duration { return n.delayOf(n.health, n.stuck()) }
+func (n *Node) delay() time.Duration { return n.delayBeside(n.peers...) }
 
 // examine runs before each round of Hellos. It goes by the monotonic clock, since timers.clock hardly moves in a starved process.
 func (n *Node) examine() {
 	now, h, was := n.lastTick, &n.health, n.health
 	h.Write, h.Task = n.writes.read(now, n.writing != nil), n.tasks.read(now, n.applying != nil)
+	if h.Spare = n.spare.update(h.Spare, n.clock); n.installing {
+		h.Spare, n.spare.known = 0, 0 // a snapshot spares it the entries
+	}
 	best := n.delay()
 	for _, p := range n.peers {
 		if n.isAlive(p) {
@@ -101,7 +107,7 @@ func (n *Node) examine() {
 	switch h.State = n.verdict.State(now); {
 	case h.Slow() && !was.Slow():
 		n.cfg.Logger.Warn("this replica is sick: it is much slower than another, and so should not lead",
-			"gateways", h.Gateways, "ping", h.Delay, "write", h.Write, "apply", h.Task, "best_other", best)
+			"gateways", h.Gateways, "ping", h.Delay, "write", h.Write, "apply", h.Task, "spare", h.Spare, "best_other", best)
 	case !h.Slow() && was.Slow():
 		n.cfg.Logger.Info("this replica is well again")
 	}
@@ -183,7 +189,7 @@ func (s successor) beats(other successor) bool {
 
 // servesBetter reports whether s is much quicker than this replica, hears it, and could start at once.
 func (n *Node) servesBetter(s successor) bool {
-	return health.MuchWorse(n.delay(), s.delay) && s.hello.Leader == n.cfg.ID &&
+	return health.MuchWorse(n.delayBeside(s.peer), s.delay) && s.hello.Leader == n.cfg.ID &&
 		n.log.bytes(s.done(), n.applied.Index) < n.cfg.Limits.Lag
 }
 

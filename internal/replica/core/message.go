@@ -66,6 +66,8 @@ const (
 	hasHealth
 
 	envelopeSize = 5*8 + 1
+	// The Health of 0.4.0 ends before Spare.
+	healthSizeWithoutSpare, spareSize = 41, 8
 )
 
 func (e *Envelope) fields() [5]*uint64 {
@@ -128,6 +130,9 @@ func ParseMessage(b []byte) (Message, error) {
 	}
 	if parts&hasHealth != 0 {
 		m.Health = new(Health)
+		if len(b) == healthSizeWithoutSpare {
+			b = append(b[:len(b):len(b)], make([]byte, spareSize)...)
+		}
 		_, err := binary.Decode(b, binary.LittleEndian, m.Health)
 		return m, err
 	}

@@ -454,7 +454,7 @@ func (n *Node) Propose(now Time, batches []Batch) error {
 	if n.cfg.NotesCommits {
 		committed = n.commit
 	}
-	if err := n.raft.Propose(encodeEntry(elapsed, n.readTimeOfDay(now), leadership, committed, batches)); err != nil {
+	if err := n.raft.Propose(encodeEntry(elapsed, now.Lag, n.readTimeOfDay(now), leadership, committed, batches)); err != nil {
 		return fmt.Errorf("%w: %w", ErrNotLeading, err)
 	}
 	n.proposed.term, n.proposed.at = n.log.promise.Term, now.Mono.Truncate(time.Microsecond)

@@ -19,6 +19,7 @@ import (
 //	isolate ID    cut FROM TO    heal    delay ID (hold what it sends)    release
 //	stick-disk ID    stick-machine ID    slow-machine ID    unstick ID
 //	slow-disk ID    hide ID    show ID    ping ID MS    late ID MS (all that it sends)    load MS (the ping of whoever leads)
+//	busy ID PERCENT (of its time that the log would take)    leading-costs PERCENT (more, for whoever leads)    stalled ID MS (while it applied)
 //	run MS    propose COUNT    clock ID    lead ID    ask-to-found ID
 //
 // and the output is the state of each replica afterwards.
@@ -61,6 +62,12 @@ func (w *world) do(words []string) string {
 		m.ping = m.late
 	case "load":
 		w.loadPing = time.Duration(numbers[0]) * time.Millisecond
+	case "busy":
+		w.members[numbers[0]-1].busy = time.Duration(numbers[1])
+	case "stalled":
+		w.members[numbers[0]-1].worked += time.Duration(numbers[1]) * time.Millisecond
+	case "leading-costs":
+		w.loadBusy = time.Duration(numbers[0])
 	case "heal":
 		clear(w.cut)
 	case "release":

@@ -76,6 +76,8 @@ type member struct {
 	diskSlow     bool          // likewise
 	hidden       bool          // from the gateways
 	ping, late   time.Duration // from the gateways, and to the other replicas
+	busy         time.Duration // the percentage of its time that the load's entries take, were it never full
+	worked       time.Duration
 }
 
 type packet struct {
@@ -97,6 +99,7 @@ type world struct {
 	chaos    bool          // packets are lost, repeated and delayed, and disks are slow
 	recorded []packet      // while recording
 	loadPing time.Duration // is added to the ping of whoever leads
+	loadBusy time.Duration // and this to its busy
 	record   uint64        // whose packets
 
 	leaders map[uint64]uint64
@@ -131,7 +134,7 @@ func (w *world) start(m *member, found, trust bool) {
 	if err != nil {
 		w.t.Fatal(err)
 	}
-	m.node, m.write, m.task, m.boot = node, nil, nil, 0
+	m.node, m.write, m.task, m.boot, m.worked = node, nil, nil, 0, 0
 	w.load(m)
 }
 
@@ -189,6 +192,7 @@ func (w *world) work(m *member) {
 	}
 	if w.now%core.TickEvery == 0 {
 		m.node.Reached(w.reach(m))
+		m.node.Worked(w.addWork(m))
 		m.node.Tick(core.Time{Mono: w.now})
 	}
 	work := m.node.Work()
@@ -202,6 +206,24 @@ func (w *world) work(m *member) {
 		}
 		w.leaders[s.Term] = m.id
 	}
+}
+
+// addWork lets a tick pass. A full leader slows the log down for all, and a machine that is stuck does nothing.
+func (w *world) addWork(m *member) time.Duration {
+	own, full := m.busy, time.Duration(100)
+	for _, other := range w.members {
+		if other.node == nil || !other.node.Status().Leading {
+			continue
+		}
+		full = max(full, other.busy+w.loadBusy)
+		if other == m {
+			own += w.loadBusy
+		}
+	}
+	if !m.machineStuck {
+		m.worked += core.TickEvery * min(own, full) / full
+	}
+	return m.worked
 }
 
 func (w *world) reach(m *member) health.Reach {

@@ -57,13 +57,23 @@ const (
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
+// appendFrame leaves the checksum to sumFrames, so that it falls to whoever writes the frame, and not to the machine's thread.
 func appendFrame(b []byte, kind Kind, fill func([]byte) []byte) []byte {
 	start := len(b)
 	b = fill(append(b, 0, 0, 0, 0, 0, 0, 0, 0, byte(kind)))
 	frame := b[start:]
 	binary.LittleEndian.PutUint32(frame[4:], uint32(len(frame)-headerSize))
-	binary.LittleEndian.PutUint32(frame, crc32.Checksum(frame[4:], castagnoli))
 	return b
+}
+
+// sumFrames gives some whole frames their checksums.
+func sumFrames(frames []byte) []byte {
+	for rest := frames; len(rest) > 0; {
+		end := headerSize + int(binary.LittleEndian.Uint32(rest[4:]))
+		binary.LittleEndian.PutUint32(rest, crc32.Checksum(rest[4:end], castagnoli))
+		rest = rest[end:]
+	}
+	return frames
 }
 
 // readFrame returns a payload that the caller owns.
@@ -94,7 +104,7 @@ func readFrameInto(room []byte, r *bufio.Reader, limit int) (Kind, []byte, error
 
 // WriteFrame writes a frame to a file.
 func WriteFrame(w io.Writer, kind Kind, payload []byte) error {
-	_, err := w.Write(appendFrame(nil, kind, Bytes(payload)))
+	_, err := w.Write(sumFrames(appendFrame(nil, kind, Bytes(payload))))
 	return err
 }
 
@@ -329,7 +339,7 @@ func (c *Conn) writeQueued() {
 		c.spare = nil
 	}
 	if len(out) > 0 {
-		if _, err := c.stream.Write(out); err != nil {
+		if _, err := c.stream.Write(sumFrames(out)); err != nil {
 			c.Close()
 		}
 	}

@@ -13,7 +13,7 @@ import (
 )
 
 func TestAnyFlippedBitIsNoticed(t *testing.T) {
-	frame := appendFrame(nil, Reply, Bytes([]byte("payload")))
+	frame := sumFrames(appendFrame(nil, Reply, Bytes([]byte("payload"))))
 	for bit := range 8 * len(frame) {
 		bad := bytes.Clone(frame)
 		bad[bit/8] ^= 1 << (bit % 8)
@@ -58,10 +58,10 @@ func TestSlowReaderIsCutOffRatherThanSkipped(t *testing.T) {
 }
 
 func FuzzReadFrame(f *testing.F) {
-	f.Add(appendFrame(nil, Reply, Bytes([]byte("payload"))))
+	f.Add(sumFrames(appendFrame(nil, Reply, Bytes([]byte("payload")))))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		kind, payload, err := readFrame(bufio.NewReader(bytes.NewReader(data)), 1<<10)
-		if err == nil && !bytes.HasPrefix(data, appendFrame(nil, kind, Bytes(payload))) {
+		if err == nil && !bytes.HasPrefix(data, sumFrames(appendFrame(nil, kind, Bytes(payload)))) {
 			t.Errorf("%x was read as kind %d with %x", data, kind, payload)
 		}
 	})

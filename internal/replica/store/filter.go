@@ -12,7 +12,6 @@ import (
 
 const (
 	keysPerWord = 5 // when a filter is full, and about 1% of absent keys pass it
-	bitsPerKey  = 5
 	minKeys     = 1 << 20
 	maxWords    = 32 << 20 // 256 MB; a larger store makes more absent keys pass
 	// leastRowBytes is a guess, by which the size of the files gives room for a first filter.
@@ -21,7 +20,7 @@ const (
 	fillRows = 500_000
 )
 
-// filter is a Bloom filter of the keys under a prefix, which keeps a key's bits in one word.
+// filter is a Bloom filter of the keys under a prefix, which keeps a key's five bits in one word.
 type filter struct {
 	prefix []byte
 	seed   maphash.Seed
@@ -38,12 +37,12 @@ func (f *filter) covers(key []byte) bool { return f != nil && bytes.HasPrefix(ke
 
 // locate gives the same bits to keys that differ only in zeros at their end, since those are asked for together.
 func (f *filter) locate(key []byte) (word *atomic.Uint64, mask uint64) {
-	hash := maphash.Bytes(f.seed, bytes.TrimRight(key, "\x00"))
-	index, _ := bits.Mul64(hash, uint64(len(f.words)))
-	for i := range bitsPerKey {
-		mask |= 1 << (hash >> (6 * i) & 63)
+	for len(key) > 0 && key[len(key)-1] == 0 {
+		key = key[:len(key)-1]
 	}
-	return &f.words[index], mask
+	hash := maphash.Bytes(f.seed, key)
+	index, _ := bits.Mul64(hash, uint64(len(f.words)))
+	return &f.words[index], 1<<(hash&63) | 1<<(hash>>6&63) | 1<<(hash>>12&63) | 1<<(hash>>18&63) | 1<<(hash>>24&63)
 }
 
 func (f *filter) add(key []byte) {

@@ -141,7 +141,7 @@ func (p historyPage) run(run *api.HistoryRun) {
 		for ; len(steps) > 0 && steps[0].AfterCalls <= c.Index; steps = steps[1:] {
 			p.step(steps[0])
 		}
-		p.row(fmt.Sprint("  call ", c.Index), fmt.Sprintf("%s %s -> %s", visible(c.Tool), p.value(c.ArgumentsJson), p.answer(c)))
+		p.row(fmt.Sprint("  call ", c.Index), fmt.Sprintf("%s %s -> %s%s", visible(c.Tool), p.value(c.ArgumentsJson), p.answer(c), timeOfCall(run, c)))
 	}
 	for _, s := range steps {
 		p.step(s)
@@ -153,6 +153,13 @@ func (p historyPage) run(run *api.HistoryRun) {
 		}
 		p.row(fmt.Sprint("  changed ", c.Index), fmt.Sprintf("%s %s %s", visible(c.Tool), p.value(c.ArgumentsJson), now))
 	}
+}
+
+func timeOfCall(run *api.HistoryRun, c *api.HistoryCall) string {
+	if c.BeganMs == 0 {
+		return ""
+	}
+	return fmt.Sprintf(" (%v, from +%v)", duration(int64(c.TookMs)), duration(max(c.BeganMs-run.BeganMs, 0)))
 }
 
 func (p historyPage) step(s *api.HistoryStep) {

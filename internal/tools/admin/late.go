@@ -58,6 +58,9 @@ func (p *page) troubles(services []*api.ServiceStatus) {
 		if s.RefusesCommits {
 			lines = append(lines, fmt.Sprintf("%s gets no new commits meanwhile.", s.Name))
 		}
+		if s.HoldUp != "" {
+			lines = append(lines, s.HoldUp)
+		}
 		if s.LastError != "" {
 			lines = append(lines, fmt.Sprintf("%s last failed %v ago: %s", s.Name, duration(s.LastErrorAgoMs).Round(time.Second), s.LastError))
 		}

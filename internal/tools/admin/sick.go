@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"context"
 	"fmt"
 	"time"
 
@@ -60,12 +59,5 @@ func (p *page) sickness(s *api.Status) {
 			p.row()
 		}
 		p.line("%s", line)
-	}
-}
-
-// addSickness names the sick nodes, which may hold any workflow up, if the caller may see them.
-func (o *Operator) addSickness(ctx context.Context, p *page) {
-	if s, err := o.admin.GetStatus(ctx, &api.GetStatusRequest{Members: true}); err == nil {
-		p.sickness(s)
 	}
 }

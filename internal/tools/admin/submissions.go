@@ -122,6 +122,20 @@ func whenDue(s *api.Submission) string {
 	return "at " + dueTime(s) + " or when it hears of " + awaited(s)
 }
 
+// shortages names the workflows of which some are due, and for which no worker has a slot.
+func shortages(s *api.Status) (withoutSlot, withoutWorker []string) {
+	for _, n := range s.Names {
+		switch {
+		case n.OldestDueMs == nil, n.FreeSlots > 0:
+		case n.Workers > 0:
+			withoutSlot = append(withoutSlot, n.Name)
+		default:
+			withoutWorker = append(withoutWorker, n.Name)
+		}
+	}
+	return withoutSlot, withoutWorker
+}
+
 func countSubmissions(s *api.Status) string {
 	text := fmt.Sprintf("%d have not ended, %d parked", s.Submissions, s.ParkedSubmissions)
 	if s.UnfitSubmissions > 0 {
@@ -132,6 +146,13 @@ func countSubmissions(s *api.Status) string {
 	}
 	if len(s.SubmissionsWaitFor) > 0 {
 		text += fmt.Sprintf("; %d run, and others wait for %s", s.RunningSubmissions, visible(strings.Join(s.SubmissionsWaitFor, ", and for ")))
+	}
+	withoutSlot, withoutWorker := shortages(s)
+	if len(withoutSlot) > 0 {
+		text += "; all slots are busy for " + visible(strings.Join(withoutSlot, ", "))
+	}
+	if len(withoutWorker) > 0 {
+		text += "; no worker offers " + visible(strings.Join(withoutWorker, ", "))
 	}
 	if s.EarlySignals+s.DroppedSignals > 0 {
 		text += fmt.Sprintf("; %d signals wait for their stages, and %d found none", s.EarlySignals, s.DroppedSignals)
@@ -160,8 +181,7 @@ func (p *page) submission(s *api.Submission) {
 			p.line("%s was due %s, and waits for %s.", id, whenDue(s), visible(cause))
 			return
 		}
-		p.line("%s is due %s, and then waits for a free slot in a worker that offers %s. `sluice workflows` shows what the running ones wait for.",
-			id, whenDue(s), visible(s.Name))
+		p.line("%s is due %s, and has no worker at present.", id, whenDue(s))
 	case api.Submission_RUNNING:
 		p.line("%s is running on %s.", id, visible(s.Worker))
 	case api.Submission_AWAITING_APPROVAL:

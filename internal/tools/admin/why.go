@@ -57,7 +57,7 @@ func (o *Operator) showChain(ctx context.Context, id string) error {
 		p.line("The chain goes on with %s.", queue[maxChain])
 	}
 	if !o.asJSON {
-		o.addSickness(ctx, &p)
+		o.addCauses(ctx, &p, "")
 		return p.writeTo(o.out)
 	}
 	if err := o.show(chain, nil); err != nil || len(roots.Parked) == 0 {
@@ -80,7 +80,25 @@ func (o *Operator) whyNotOpen(ctx context.Context, id string) error {
 		if p.submission(s); len(parked) > 0 {
 			p.parkedInTheWay(parked)
 		}
+		if s.State == api.Submission_WAITING {
+			o.addCauses(ctx, p, s.Name)
+		}
 	})
+}
+
+// addCauses names what may hold any workflow up, if the caller may see that: sick nodes, databases, and the workers of a submitted workflow's name.
+func (o *Operator) addCauses(ctx context.Context, p *page, name string) {
+	s, err := o.admin.GetStatus(ctx, &api.GetStatusRequest{Members: true})
+	if err != nil {
+		return
+	}
+	if withoutSlot, withoutWorker := shortages(s); slices.Contains(withoutSlot, name) {
+		p.line("All slots are busy in the workers that offer %s. `sluice workflows` shows what the running ones wait for.", visible(name))
+	} else if slices.Contains(withoutWorker, name) {
+		p.line("No live worker offers %s.", visible(name))
+	}
+	p.troubles(slices.DeleteFunc(s.Services, func(service *api.ServiceStatus) bool { return service.HoldUp == "" }))
+	p.sickness(s)
 }
 
 func appendHolders(queue []string, w *api.Workflow) []string {

@@ -46,7 +46,7 @@ func (w *workflow) stopCommitting() {
 // withdraw aborts an attempt whose commit has no answer yet, when nothing serves the model's requests. The commit may still come first.
 func (w *workflow) withdraw(cause error) {
 	if w.committingSince.Load() != nil {
-		w.tx.Load().Cancel(cause)
+		_ = w.tx.Load().Cancel(cause) // no run of a caller that thinks for itself is fenced
 	}
 }
 

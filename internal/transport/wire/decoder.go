@@ -3,9 +3,12 @@ package wire
 import (
 	"encoding/binary"
 	"iter"
+	"slices"
 	"unsafe"
 
 	"google.golang.org/protobuf/encoding/protowire"
+
+	"sluice/internal/gotune/prefetch"
 )
 
 // Decoder decodes the messages of an ordinary workflow without allocating. Its zero value is ready.
@@ -15,6 +18,11 @@ import (
 // are borrowed. Every other field is left to vtprotobuf, so a new field needs no change here.
 type Decoder struct {
 	arenas
+	shared     sealArenas  // for the commands that have no room of their own
+	room       *sealArenas // of the command that is being decoded
+	lent, free []*SealRoom // Keep leaves a nil among the first
+	trips      prefetch.Queue
+
 	failed  bool
 	entry   Entry
 	encoded [][]byte // the batches of that entry
@@ -22,10 +30,21 @@ type Decoder struct {
 }
 
 // Reset ends the loan of all that has been decoded.
-func (d *Decoder) Reset() { d.reset() }
+func (d *Decoder) Reset() {
+	d.reset()
+	d.shared.reset()
+	d.room = &d.shared
+	for _, r := range d.lent {
+		if r != nil {
+			r.Free()
+		}
+	}
+	d.lent = slices.Delete(d.lent, 0, len(d.lent))
+}
 
 // Parts yields the batches of an entry, a few at a time. Each part is lent until the next is asked for.
-type Parts iter.Seq[[]*Batch]
+// It comes with the Decoder that lends it, if one does.
+type Parts iter.Seq2[[]*Batch, *Decoder]
 
 // Batches yields the batches one by one.
 func (p Parts) Batches(yield func(*Batch) bool) {
@@ -48,6 +67,9 @@ func Whole(e *Entry, parts Parts) *Entry {
 	return whole
 }
 
+// prefetchedBatchBytes stays in the processor's cache. Another core has written the entry.
+const prefetchedBatchBytes = 32 << 10
+
 // EntryInParts decodes an entry of the log without its batches. Those follow in parts, each of which ends with the batch
 // that brings it to so many commands. A decoded command is four times its size, so a whole entry would not stay in the processor's cache.
 //
@@ -65,17 +87,19 @@ func (d *Decoder) EntryInParts(data []byte, commands int) (*Entry, Parts) {
 			d.encoded = append(d.encoded, batch)
 		}
 	}
-	return &d.entry, func(yield func([]*Batch) bool) {
+	return &d.entry, func(yield func([]*Batch, *Decoder) bool) {
 		for rest := d.encoded; len(rest) > 0; {
 			d.Reset()
 			d.part = d.part[:0]
 			for n := 0; n < commands && len(rest) > 0; rest = rest[1:] {
 				d.failed = false
+				prefetch.Slice(&d.trips, rest[0][:min(len(rest[0]), prefetchedBatchBytes)])
+				d.trips.Start()
 				if batch := d.lendBatch(rest[0]); !d.failed {
 					d.part, n = append(d.part, batch), n+len(batch.Commands)
 				}
 			}
-			if !yield(d.part) {
+			if !yield(d.part, d) {
 				return
 			}
 		}
@@ -83,11 +107,13 @@ func (d *Decoder) EntryInParts(data []byte, commands int) (*Entry, Parts) {
 }
 
 // InOnePart returns an entry's own batches.
-func (e *Entry) InOnePart() Parts { return func(yield func([]*Batch) bool) { yield(e.Batches) } }
+func (e *Entry) InOnePart() Parts {
+	return func(yield func([]*Batch, *Decoder) bool) { yield(e.Batches, nil) }
+}
 
 // Item decodes an item of a feed, and lends it until Reset. It returns nil if that is damaged.
 func (d *Decoder) Item(data []byte) *Item {
-	d.failed = false
+	d.failed, d.room = false, &d.shared
 	if item := d.lendItem(data); !d.failed {
 		return item
 	}
@@ -107,10 +133,6 @@ func (d *Decoder) cutVarint(b []byte) (n uint64, rest []byte) {
 }
 
 func (d *Decoder) cutBytes(b []byte) (value, rest []byte) {
-	if len(b) > 0 && b[0] < 0x80 && int(b[0]) < len(b) {
-		end := 1 + int(b[0])
-		return b[1:end:end], b[end:]
-	}
 	n, b := d.cutVarint(b)
 	if n > uint64(len(b)) {
 		return nil, d.fail()

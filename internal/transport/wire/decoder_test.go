@@ -76,7 +76,8 @@ func TestADecoderAgreesWithTheGeneratedCode(t *testing.T) {
 func TestARoomHasACopyOfItsOwn(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	var decoder Decoder
-	var room SealRoom
+	handedOver := 0
+	decoder.Reset()
 	for range 1000 {
 		seal, command := new(Seal), &Command{Attempt: new(Attempt), Lookup: new(Lookup)}
 		for _, m := range []proto.Message{seal, command.Attempt, command.Lookup} {
@@ -84,7 +85,13 @@ func TestARoomHasACopyOfItsOwn(t *testing.T) {
 		}
 		command.Id, command.Body = random.Uint64(), &Command_Seal{seal}
 		encoded, _ := command.MarshalVT()
-		kept := room.Keep(&Wait{Gateway: 7, Command: decoder.lendCommand(encoded)})
+		lent := decoder.command(encoded)
+		room, kept, size := decoder.Keep(&Wait{Gateway: 7, Command: lent})
+		if inPlace := kept.Command == lent; size != len(encoded) || inPlace != (seal.Decider != nil && size >= leastSealBytes) {
+			t.Fatalf("a seal of %d bytes is kept as %d, in place: %t", len(encoded), size, inPlace)
+		} else if inPlace {
+			handedOver++
+		}
 		decoder.Reset()
 		other, _ := (&Command{Attempt: &Attempt{}, Body: &Command_Seal{&Seal{Records: []*Access{{Ops: []*Op{{Min: new(int64)}}}}, PendingCalls: []uint64{1}}}}).MarshalVT()
 		decoder.lendCommand(other)
@@ -94,10 +101,14 @@ func TestARoomHasACopyOfItsOwn(t *testing.T) {
 		}
 		own := kept.Command.GetSeal()
 		lasting := &Seal{Result: own.Result, Unchecked: own.Unchecked, Caller: own.Caller, Submissions: own.Submissions}
-		room.Wipe()
+		room.Free()
+		decoder.WipeFreeRooms()
 		if want := (&Seal{Result: seal.Result, Unchecked: seal.Unchecked, Caller: seal.Caller, Submissions: seal.Submissions}); !proto.Equal(lasting, want) {
 			t.Fatalf("after a wipe, got\n%v\nwant\n%v", lasting, want)
 		}
+	}
+	if handedOver == 0 {
+		t.Error("no seal was decoded in its room")
 	}
 }
 

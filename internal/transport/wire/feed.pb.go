@@ -1171,12 +1171,15 @@ func (x *PagesRow) GetEntries() []byte {
 
 // Purchases is the admitted purchases that one home owes to one service.
 type Purchases struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Service       string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
-	Home          uint32                 `protobuf:"varint,2,opt,name=home,proto3" json:"home,omitempty"`
-	Owed          int64                  `protobuf:"varint,3,opt,name=owed,proto3" json:"owed,omitempty"`
-	AdmittedUs    int64                  `protobuf:"varint,4,opt,name=admitted_us,json=admittedUs,proto3" json:"admitted_us,omitempty"`       // when the last was admitted
-	UnansweredUs  int64                  `protobuf:"varint,5,opt,name=unanswered_us,json=unansweredUs,proto3" json:"unanswered_us,omitempty"` // unless 0, when one was committed, since which none has ended
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Service      string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	Home         uint32                 `protobuf:"varint,2,opt,name=home,proto3" json:"home,omitempty"`
+	Owed         int64                  `protobuf:"varint,3,opt,name=owed,proto3" json:"owed,omitempty"`
+	AdmittedUs   int64                  `protobuf:"varint,4,opt,name=admitted_us,json=admittedUs,proto3" json:"admitted_us,omitempty"`       // when the last was admitted
+	UnansweredUs int64                  `protobuf:"varint,5,opt,name=unanswered_us,json=unansweredUs,proto3" json:"unanswered_us,omitempty"` // unless 0, when one was committed, since which none has ended
+	// Those of the owed that are counted by key, in the order of the keys, and their sum. The rest may have any key.
+	ByKey         []*KeyPurchases `protobuf:"bytes,6,rep,name=by_key,json=byKey,proto3" json:"by_key,omitempty"`
+	Keyed         int64           `protobuf:"varint,7,opt,name=keyed,proto3" json:"keyed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1242,6 +1245,72 @@ func (x *Purchases) GetAdmittedUs() int64 {
 func (x *Purchases) GetUnansweredUs() int64 {
 	if x != nil {
 		return x.UnansweredUs
+	}
+	return 0
+}
+
+func (x *Purchases) GetByKey() []*KeyPurchases {
+	if x != nil {
+		return x.ByKey
+	}
+	return nil
+}
+
+func (x *Purchases) GetKeyed() int64 {
+	if x != nil {
+		return x.Keyed
+	}
+	return 0
+}
+
+type KeyPurchases struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           uint64                 `protobuf:"fixed64,1,opt,name=key,proto3" json:"key,omitempty"`
+	Owed          int64                  `protobuf:"varint,2,opt,name=owed,proto3" json:"owed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyPurchases) Reset() {
+	*x = KeyPurchases{}
+	mi := &file_internal_transport_wire_feed_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyPurchases) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyPurchases) ProtoMessage() {}
+
+func (x *KeyPurchases) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_wire_feed_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyPurchases.ProtoReflect.Descriptor instead.
+func (*KeyPurchases) Descriptor() ([]byte, []int) {
+	return file_internal_transport_wire_feed_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *KeyPurchases) GetKey() uint64 {
+	if x != nil {
+		return x.Key
+	}
+	return 0
+}
+
+func (x *KeyPurchases) GetOwed() int64 {
+	if x != nil {
+		return x.Owed
 	}
 	return 0
 }
@@ -1390,14 +1459,19 @@ const file_internal_transport_wire_feed_proto_rawDesc = "" +
 	"\bfirst_us\x18\x02 \x01(\x03R\afirstUs\x12\x17\n" +
 	"\alast_us\x18\x03 \x01(\x03R\x06lastUs\x12\x1a\n" +
 	"\bposition\x18\x04 \x01(\x04R\bposition\x12\x18\n" +
-	"\aentries\x18\x06 \x01(\fR\aentries\"\x93\x01\n" +
+	"\aentries\x18\x06 \x01(\fR\aentries\"\xdb\x01\n" +
 	"\tPurchases\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x12\n" +
 	"\x04home\x18\x02 \x01(\rR\x04home\x12\x12\n" +
 	"\x04owed\x18\x03 \x01(\x03R\x04owed\x12\x1f\n" +
 	"\vadmitted_us\x18\x04 \x01(\x03R\n" +
 	"admittedUs\x12#\n" +
-	"\runanswered_us\x18\x05 \x01(\x03R\funansweredUsB Z\x1esluice/internal/transport/wireb\x06proto3"
+	"\runanswered_us\x18\x05 \x01(\x03R\funansweredUs\x120\n" +
+	"\x06by_key\x18\x06 \x03(\v2\x19.sluice.wire.KeyPurchasesR\x05byKey\x12\x14\n" +
+	"\x05keyed\x18\a \x01(\x03R\x05keyed\"4\n" +
+	"\fKeyPurchases\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x12\n" +
+	"\x04owed\x18\x02 \x01(\x03R\x04owedB Z\x1esluice/internal/transport/wireb\x06proto3"
 
 var (
 	file_internal_transport_wire_feed_proto_rawDescOnce sync.Once
@@ -1412,7 +1486,7 @@ func file_internal_transport_wire_feed_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_transport_wire_feed_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_transport_wire_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_transport_wire_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_transport_wire_feed_proto_goTypes = []any{
 	(Item_Kind)(0),             // 0: sluice.wire.Item.Kind
 	(*Item)(nil),               // 1: sluice.wire.Item
@@ -1426,41 +1500,43 @@ var file_internal_transport_wire_feed_proto_goTypes = []any{
 	(*HomeStateRow)(nil),       // 9: sluice.wire.HomeStateRow
 	(*PagesRow)(nil),           // 10: sluice.wire.PagesRow
 	(*Purchases)(nil),          // 11: sluice.wire.Purchases
-	(*Effect)(nil),             // 12: sluice.wire.Effect
-	(Result_Kind)(0),           // 13: sluice.wire.Result.Kind
-	(*api.ResolveRequest)(nil), // 14: sluice.v1.ResolveRequest
-	(*Settings)(nil),           // 15: sluice.wire.Settings
-	(*api.ServiceStatus)(nil),  // 16: sluice.v1.ServiceStatus
-	(*Result)(nil),             // 17: sluice.wire.Result
-	(*Cursor)(nil),             // 18: sluice.wire.Cursor
-	(*Home)(nil),               // 19: sluice.wire.Home
-	(*Mark)(nil),               // 20: sluice.wire.Mark
+	(*KeyPurchases)(nil),       // 12: sluice.wire.KeyPurchases
+	(*Effect)(nil),             // 13: sluice.wire.Effect
+	(Result_Kind)(0),           // 14: sluice.wire.Result.Kind
+	(*api.ResolveRequest)(nil), // 15: sluice.v1.ResolveRequest
+	(*Settings)(nil),           // 16: sluice.wire.Settings
+	(*api.ServiceStatus)(nil),  // 17: sluice.v1.ServiceStatus
+	(*Result)(nil),             // 18: sluice.wire.Result
+	(*Cursor)(nil),             // 19: sluice.wire.Cursor
+	(*Home)(nil),               // 20: sluice.wire.Home
+	(*Mark)(nil),               // 21: sluice.wire.Mark
 }
 var file_internal_transport_wire_feed_proto_depIdxs = []int32{
 	0,  // 0: sluice.wire.Item.kind:type_name -> sluice.wire.Item.Kind
-	12, // 1: sluice.wire.Item.effect:type_name -> sluice.wire.Effect
-	13, // 2: sluice.wire.Item.result:type_name -> sluice.wire.Result.Kind
-	14, // 3: sluice.wire.Item.resolve:type_name -> sluice.v1.ResolveRequest
-	15, // 4: sluice.wire.Item.settings:type_name -> sluice.wire.Settings
-	16, // 5: sluice.wire.Item.services:type_name -> sluice.v1.ServiceStatus
+	13, // 1: sluice.wire.Item.effect:type_name -> sluice.wire.Effect
+	14, // 2: sluice.wire.Item.result:type_name -> sluice.wire.Result.Kind
+	15, // 3: sluice.wire.Item.resolve:type_name -> sluice.v1.ResolveRequest
+	16, // 4: sluice.wire.Item.settings:type_name -> sluice.wire.Settings
+	17, // 5: sluice.wire.Item.services:type_name -> sluice.v1.ServiceStatus
 	2,  // 6: sluice.wire.Item.loss:type_name -> sluice.wire.Loss
-	17, // 7: sluice.wire.Item.loaded:type_name -> sluice.wire.Result
-	18, // 8: sluice.wire.ChannelRow.sent:type_name -> sluice.wire.Cursor
-	18, // 9: sluice.wire.ChannelRow.acknowledged:type_name -> sluice.wire.Cursor
-	18, // 10: sluice.wire.ChannelRow.received:type_name -> sluice.wire.Cursor
+	18, // 7: sluice.wire.Item.loaded:type_name -> sluice.wire.Result
+	19, // 8: sluice.wire.ChannelRow.sent:type_name -> sluice.wire.Cursor
+	19, // 9: sluice.wire.ChannelRow.acknowledged:type_name -> sluice.wire.Cursor
+	19, // 10: sluice.wire.ChannelRow.received:type_name -> sluice.wire.Cursor
 	5,  // 11: sluice.wire.DispatchRow.homes:type_name -> sluice.wire.HomeRow
 	6,  // 12: sluice.wire.DispatchRow.maps:type_name -> sluice.wire.MapRow
 	7,  // 13: sluice.wire.DispatchRow.tallies:type_name -> sluice.wire.Tally
 	11, // 14: sluice.wire.DispatchRow.purchases:type_name -> sluice.wire.Purchases
-	19, // 15: sluice.wire.HomeRow.home:type_name -> sluice.wire.Home
-	16, // 16: sluice.wire.HomeRow.load:type_name -> sluice.v1.ServiceStatus
-	15, // 17: sluice.wire.HomeStateRow.settings:type_name -> sluice.wire.Settings
-	20, // 18: sluice.wire.HomeStateRow.past_leaderships:type_name -> sluice.wire.Mark
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	20, // 15: sluice.wire.HomeRow.home:type_name -> sluice.wire.Home
+	17, // 16: sluice.wire.HomeRow.load:type_name -> sluice.v1.ServiceStatus
+	16, // 17: sluice.wire.HomeStateRow.settings:type_name -> sluice.wire.Settings
+	21, // 18: sluice.wire.HomeStateRow.past_leaderships:type_name -> sluice.wire.Mark
+	12, // 19: sluice.wire.Purchases.by_key:type_name -> sluice.wire.KeyPurchases
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_wire_feed_proto_init() }
@@ -1476,7 +1552,7 @@ func file_internal_transport_wire_feed_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_transport_wire_feed_proto_rawDesc), len(file_internal_transport_wire_feed_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

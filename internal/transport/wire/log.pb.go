@@ -273,7 +273,7 @@ func (x Decider_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Decider_Kind.Descriptor instead.
 func (Decider_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{51, 0}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{52, 0}
 }
 
 type Verdict_Kind int32
@@ -331,7 +331,7 @@ func (x Verdict_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Verdict_Kind.Descriptor instead.
 func (Verdict_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{60, 0}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{61, 0}
 }
 
 // What a json or jsonb parameter of its statement, or of its undo, makes of a string.
@@ -381,7 +381,7 @@ func (x Payload_Strings) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Payload_Strings.Descriptor instead.
 func (Payload_Strings) EnumDescriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{88, 0}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{91, 0}
 }
 
 type Links_Followers int32
@@ -430,7 +430,7 @@ func (x Links_Followers) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Links_Followers.Descriptor instead.
 func (Links_Followers) EnumDescriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{90, 0}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{93, 0}
 }
 
 type AskPermit_Need int32
@@ -482,7 +482,7 @@ func (x AskPermit_Need) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use AskPermit_Need.Descriptor instead.
 func (AskPermit_Need) EnumDescriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{96, 0}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{99, 0}
 }
 
 type ShutoutNews_Event int32
@@ -531,7 +531,7 @@ func (x ShutoutNews_Event) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ShutoutNews_Event.Descriptor instead.
 func (ShutoutNews_Event) EnumDescriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{97, 0}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{100, 0}
 }
 
 type Result_Kind int32
@@ -583,7 +583,7 @@ func (x Result_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Result_Kind.Descriptor instead.
 func (Result_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{103, 0}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{106, 0}
 }
 
 // Entry is the payload of one Raft entry, and the only way that time reaches
@@ -598,7 +598,8 @@ type Entry struct {
 	// Random, and only in a leader's first entry of its term. Two copies of one log that go their own
 	// ways count the same positions, and this is what tells their effects apart.
 	Leadership    uint64 `protobuf:"fixed64,100,opt,name=leadership,proto3" json:"leadership,omitempty"`
-	Committed     uint64 `protobuf:"varint,7600,opt,name=committed,proto3" json:"committed,omitempty"` // the leader's commit index when it wrote this. Only a recovery reads it
+	Committed     uint64 `protobuf:"varint,7600,opt,name=committed,proto3" json:"committed,omitempty"`       // the leader's commit index when it wrote this. Only a recovery reads it
+	LagUs         int64  `protobuf:"varint,13100,opt,name=lag_us,json=lagUs,proto3" json:"lag_us,omitempty"` // how long the leader's machine then took to reach a committed entry, if that was over 2 ms
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -664,6 +665,13 @@ func (x *Entry) GetLeadership() uint64 {
 func (x *Entry) GetCommitted() uint64 {
 	if x != nil {
 		return x.Committed
+	}
+	return 0
+}
+
+func (x *Entry) GetLagUs() int64 {
+	if x != nil {
+		return x.LagUs
 	}
 	return 0
 }
@@ -1685,6 +1693,7 @@ type Query struct {
 	// Types that are valid to be assigned to Body:
 	//
 	//	*Query_Pull
+	//	*Query_Letter
 	//	*Query_Peek
 	//	*Query_Probe
 	//	*Query_Search
@@ -1809,6 +1818,15 @@ func (x *Query) GetPull() *Pull {
 	if x != nil {
 		if x, ok := x.Body.(*Query_Pull); ok {
 			return x.Pull
+		}
+	}
+	return nil
+}
+
+func (x *Query) GetLetter() *Letter {
+	if x != nil {
+		if x, ok := x.Body.(*Query_Letter); ok {
+			return x.Letter
 		}
 	}
 	return nil
@@ -2083,6 +2101,10 @@ type Query_Pull struct {
 	Pull *Pull `protobuf:"bytes,14,opt,name=pull,proto3,oneof"`
 }
 
+type Query_Letter struct {
+	Letter *Letter `protobuf:"bytes,13300,opt,name=letter,proto3,oneof"` // from level 6
+}
+
 type Query_Peek struct {
 	Peek *Attempt `protobuf:"bytes,2,opt,name=peek,proto3,oneof"` // outcome, and whether new work is welcome
 }
@@ -2201,6 +2223,8 @@ type Query_HasReached struct {
 
 func (*Query_Pull) isQuery_Body() {}
 
+func (*Query_Letter) isQuery_Body() {}
+
 func (*Query_Peek) isQuery_Body() {}
 
 func (*Query_Probe) isQuery_Body() {}
@@ -2288,6 +2312,7 @@ type Reply struct {
 	HomeIsDown           bool                         `protobuf:"varint,7401,opt,name=home_is_down,json=homeIsDown,proto3" json:"home_is_down,omitempty"`           // from a gateway's router, with an error
 	HasPlace             bool                         `protobuf:"varint,1130,opt,name=has_place,json=hasPlace,proto3" json:"has_place,omitempty"`                   // to a peek: the id is in a queue's overflow, so its Begin must be logged
 	ClosedLanes          []string                     `protobuf:"bytes,1131,rep,name=closed_lanes,json=closedLanes,proto3" json:"closed_lanes,omitempty"`           // to a HeartbeatBatch: the databases that take no new work
+	FullDatabases        []string                     `protobuf:"bytes,13600,rep,name=full_databases,json=fullDatabases,proto3" json:"full_databases,omitempty"`    // to a HeartbeatBatch: those that have just refused some gateway a session
 	Undoing              bool                         `protobuf:"varint,130,opt,name=undoing,proto3" json:"undoing,omitempty"`                                      // to a Begin: some of the attempt's compensations are not delivered yet
 	LostLeases           []uint64                     `protobuf:"varint,10,rep,packed,name=lost_leases,json=lostLeases,proto3" json:"lost_leases,omitempty"`
 	Strangers            []uint32                     `protobuf:"varint,30,rep,packed,name=strangers,proto3" json:"strangers,omitempty"` // the heartbeats of a HeartbeatBatch, by index, that are not from their lease's owner
@@ -2557,6 +2582,13 @@ func (x *Reply) GetHasPlace() bool {
 func (x *Reply) GetClosedLanes() []string {
 	if x != nil {
 		return x.ClosedLanes
+	}
+	return nil
+}
+
+func (x *Reply) GetFullDatabases() []string {
+	if x != nil {
+		return x.FullDatabases
 	}
 	return nil
 }
@@ -4850,6 +4882,7 @@ type Seal struct {
 	// The covered resources that its opaque calls change, and that it has not read. `since` is 0 unless the gateway knows when they were covered.
 	UnreadWrites  []*OpaqueRead `protobuf:"bytes,7002,rep,name=unread_writes,json=unreadWrites,proto3" json:"unread_writes,omitempty"`
 	NeedsRepair   bool          `protobuf:"varint,12700,opt,name=needs_repair,json=needsRepair,proto3" json:"needs_repair,omitempty"` // it is sent back even if it is valid: see txn/chain.go and gateway/run/fence.go
+	LostTicket    bool          `protobuf:"varint,13300,opt,name=lost_ticket,json=lostTicket,proto3" json:"lost_ticket,omitempty"`    // it was sent along, and got no value. So it waits in its row's queue
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5122,6 +5155,13 @@ func (x *Seal) GetNeedsRepair() bool {
 	return false
 }
 
+func (x *Seal) GetLostTicket() bool {
+	if x != nil {
+		return x.LostTicket
+	}
+	return false
+}
+
 // Told is the answer of an opaque read or a refused call, which may show the trace of an undo: see package txn/traces.
 type Told struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -5379,6 +5419,7 @@ type Access struct {
 	Reservation   Reservation            `protobuf:"varint,1320,opt,name=reservation,proto3,enum=sluice.wire.Reservation" json:"reservation,omitempty"` // if its seal's decider promises
 	LeadingMs     int64                  `protobuf:"varint,7500,opt,name=leading_ms,json=leadingMs,proto3" json:"leading_ms,omitempty"`                 // as in Held, for its write
 	Chains        bool                   `protobuf:"varint,12700,opt,name=chains,proto3" json:"chains,omitempty"`                                       // it is an exact read, whose repair may be given the pending value: see txn/chain.go
+	MetHeld       bool                   `protobuf:"varint,14100,opt,name=met_held,json=metHeld,proto3" json:"met_held,omitempty"`                      // a verdict has said HELD of it: see txn/intents/phases.go
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5490,6 +5531,13 @@ func (x *Access) GetChains() bool {
 	return false
 }
 
+func (x *Access) GetMetHeld() bool {
+	if x != nil {
+		return x.MetHeld
+	}
+	return false
+}
+
 // Search asks for the first records of a collection, in the order of their keys. In a seal it has the answer too.
 type Search struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -5592,14 +5640,18 @@ func (x *Search) GetReplaced() []string {
 }
 
 type Op struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Kind          Op_Kind                `protobuf:"varint,1,opt,name=kind,proto3,enum=sluice.wire.Op_Kind" json:"kind,omitempty"`
-	Field         string                 `protobuf:"bytes,2,opt,name=field,proto3" json:"field,omitempty"` // where the number is; empty for the value itself
-	Value         []byte                 `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
-	Delta         int64                  `protobuf:"zigzag64,4,opt,name=delta,proto3" json:"delta,omitempty"`
-	Min           *int64                 `protobuf:"zigzag64,5,opt,name=min,proto3,oneof" json:"min,omitempty"`
-	Max           *int64                 `protobuf:"zigzag64,6,opt,name=max,proto3,oneof" json:"max,omitempty"`
-	Refused       bool                   `protobuf:"varint,7,opt,name=refused,proto3" json:"refused,omitempty"` // what the run was told
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Kind    Op_Kind                `protobuf:"varint,1,opt,name=kind,proto3,enum=sluice.wire.Op_Kind" json:"kind,omitempty"`
+	Field   string                 `protobuf:"bytes,2,opt,name=field,proto3" json:"field,omitempty"` // where the number is; empty for the value itself
+	Value   []byte                 `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
+	Delta   int64                  `protobuf:"zigzag64,4,opt,name=delta,proto3" json:"delta,omitempty"`
+	Min     *int64                 `protobuf:"zigzag64,5,opt,name=min,proto3,oneof" json:"min,omitempty"`
+	Max     *int64                 `protobuf:"zigzag64,6,opt,name=max,proto3,oneof" json:"max,omitempty"`
+	Refused bool                   `protobuf:"varint,7,opt,name=refused,proto3" json:"refused,omitempty"` // what the run was told
+	Scale   uint32                 `protobuf:"varint,8,opt,name=scale,proto3" json:"scale,omitempty"`     // the number has so many decimal places, and delta, min and max count units of the last
+	// Of a check that a decline makes of an add. Its seal has waited for the promises that it could see half of.
+	OfDecline     bool `protobuf:"varint,13400,opt,name=of_decline,json=ofDecline,proto3" json:"of_decline,omitempty"`
+	OnlyExists    bool `protobuf:"varint,13401,opt,name=only_exists,json=onlyExists,proto3" json:"only_exists,omitempty"` // with that: any value would do, but a missing row counts as 0
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5679,6 +5731,27 @@ func (x *Op) GetMax() int64 {
 func (x *Op) GetRefused() bool {
 	if x != nil {
 		return x.Refused
+	}
+	return false
+}
+
+func (x *Op) GetScale() uint32 {
+	if x != nil {
+		return x.Scale
+	}
+	return 0
+}
+
+func (x *Op) GetOfDecline() bool {
+	if x != nil {
+		return x.OfDecline
+	}
+	return false
+}
+
+func (x *Op) GetOnlyExists() bool {
+	if x != nil {
+		return x.OnlyExists
 	}
 	return false
 }
@@ -5896,6 +5969,7 @@ type Stale struct {
 	Yes              uint64                 `protobuf:"varint,230,opt,name=yes,proto3" json:"yes,omitempty"`                                                      // unless 0, the position of a yes after which the opaque reads must be made again, with
 	ReadDigests      [][]byte               `protobuf:"bytes,231,rep,name=read_digests,json=readDigests,proto3" json:"read_digests,omitempty"`                    // those of the seal that put its approval request
 	Changing         *Changing              `protobuf:"bytes,1130,opt,name=changing,proto3" json:"changing,omitempty"`
+	Ticket           uint64                 `protobuf:"varint,13300,opt,name=ticket,proto3" json:"ticket,omitempty"`     // of a repair in a chain: see txn/ticket.go
 	Lookups          bool                   `protobuf:"varint,7400,opt,name=lookups,proto3" json:"lookups,omitempty"`    // those of its submissions must be repeated
 	Covered          []string               `protobuf:"bytes,7000,rep,name=covered,proto3" json:"covered,omitempty"`     // by snapshots of the attempt's that the seal left out
 	Overtaken        []string               `protobuf:"bytes,7001,rep,name=overtaken,proto3" json:"overtaken,omitempty"` // the resources of its unread_writes on which another workflow may have committed
@@ -6017,6 +6091,13 @@ func (x *Stale) GetChanging() *Changing {
 	return nil
 }
 
+func (x *Stale) GetTicket() uint64 {
+	if x != nil {
+		return x.Ticket
+	}
+	return 0
+}
+
 func (x *Stale) GetLookups() bool {
 	if x != nil {
 		return x.Lookups
@@ -6042,9 +6123,10 @@ func (x *Stale) GetOvertaken() []string {
 type Changing struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Resource      string                 `protobuf:"bytes,1,opt,name=resource,proto3" json:"resource,omitempty"`
-	From          []byte                 `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`                          // the value that the intent has read
-	WithinUs      int64                  `protobuf:"varint,3,opt,name=within_us,json=withinUs,proto3" json:"within_us,omitempty"` // or 0 if the same run is to be sealed again at once, and so wait in the row's queue
-	To            []byte                 `protobuf:"bytes,1450,opt,name=to,proto3" json:"to,omitempty"`                           // if set, adds follow that intent, and no other value is worth a repair
+	From          []byte                 `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`                                       // the value that the intent has read
+	WithinUs      int64                  `protobuf:"varint,3,opt,name=within_us,json=withinUs,proto3" json:"within_us,omitempty"`              // or 0 if the same run is to be sealed again at once, and so wait in the row's queue
+	To            []byte                 `protobuf:"bytes,1450,opt,name=to,proto3" json:"to,omitempty"`                                        // if set, adds follow that intent, and no other value is worth a repair
+	AfterTicket   uint64                 `protobuf:"varint,13300,opt,name=after_ticket,json=afterTicket,proto3" json:"after_ticket,omitempty"` // if set, the value comes in the Letter of that ticket, and is pending
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6107,6 +6189,74 @@ func (x *Changing) GetTo() []byte {
 	return nil
 }
 
+func (x *Changing) GetAfterTicket() uint64 {
+	if x != nil {
+		return x.AfterTicket
+	}
+	return 0
+}
+
+// Letter posts what a repair in a chain will leave in its rows, or waits for that. The leader's mailbox answers it, and not the machine.
+type Letter struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ticket        uint64                 `protobuf:"varint,1,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	Values        []*Base                `protobuf:"bytes,2,rep,name=values,proto3" json:"values,omitempty"`
+	WithinUs      int64                  `protobuf:"varint,3,opt,name=within_us,json=withinUs,proto3" json:"within_us,omitempty"` // how long to wait, or 0 for a post. Reply.bases has the values
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Letter) Reset() {
+	*x = Letter{}
+	mi := &file_internal_transport_wire_log_proto_msgTypes[40]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Letter) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Letter) ProtoMessage() {}
+
+func (x *Letter) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_wire_log_proto_msgTypes[40]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Letter.ProtoReflect.Descriptor instead.
+func (*Letter) Descriptor() ([]byte, []int) {
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{40}
+}
+
+func (x *Letter) GetTicket() uint64 {
+	if x != nil {
+		return x.Ticket
+	}
+	return 0
+}
+
+func (x *Letter) GetValues() []*Base {
+	if x != nil {
+		return x.Values
+	}
+	return nil
+}
+
+func (x *Letter) GetWithinUs() int64 {
+	if x != nil {
+		return x.WithinUs
+	}
+	return 0
+}
+
 // Refusal tells of a workflow that a gateway has refused at one of the log's bounds, so that it gets a place on the waiting list.
 type Refusal struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -6118,7 +6268,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[40]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6130,7 +6280,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[40]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6143,7 +6293,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{40}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Refusal) GetBound() string {
@@ -6172,7 +6322,7 @@ type GiveWay struct {
 
 func (x *GiveWay) Reset() {
 	*x = GiveWay{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[41]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6184,7 +6334,7 @@ func (x *GiveWay) String() string {
 func (*GiveWay) ProtoMessage() {}
 
 func (x *GiveWay) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[41]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6197,7 +6347,7 @@ func (x *GiveWay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GiveWay.ProtoReflect.Descriptor instead.
 func (*GiveWay) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{41}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *GiveWay) GetTo() string {
@@ -6225,7 +6375,7 @@ type KeepAlive struct {
 
 func (x *KeepAlive) Reset() {
 	*x = KeepAlive{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[42]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6237,7 +6387,7 @@ func (x *KeepAlive) String() string {
 func (*KeepAlive) ProtoMessage() {}
 
 func (x *KeepAlive) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[42]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6250,7 +6400,7 @@ func (x *KeepAlive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepAlive.ProtoReflect.Descriptor instead.
 func (*KeepAlive) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{42}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *KeepAlive) GetAbsent() bool {
@@ -6286,7 +6436,7 @@ type Abort struct {
 
 func (x *Abort) Reset() {
 	*x = Abort{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[43]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6298,7 +6448,7 @@ func (x *Abort) String() string {
 func (*Abort) ProtoMessage() {}
 
 func (x *Abort) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[43]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6311,7 +6461,7 @@ func (x *Abort) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Abort.ProtoReflect.Descriptor instead.
 func (*Abort) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{43}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Abort) GetReason() *api.Error {
@@ -6352,7 +6502,7 @@ type WorkflowLimits struct {
 
 func (x *WorkflowLimits) Reset() {
 	*x = WorkflowLimits{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[44]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6364,7 +6514,7 @@ func (x *WorkflowLimits) String() string {
 func (*WorkflowLimits) ProtoMessage() {}
 
 func (x *WorkflowLimits) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[44]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6377,7 +6527,7 @@ func (x *WorkflowLimits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkflowLimits.ProtoReflect.Descriptor instead.
 func (*WorkflowLimits) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{44}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *WorkflowLimits) GetName() string {
@@ -6408,7 +6558,7 @@ type Submit struct {
 
 func (x *Submit) Reset() {
 	*x = Submit{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[45]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6420,7 +6570,7 @@ func (x *Submit) String() string {
 func (*Submit) ProtoMessage() {}
 
 func (x *Submit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[45]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6433,7 +6583,7 @@ func (x *Submit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Submit.ProtoReflect.Descriptor instead.
 func (*Submit) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{45}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Submit) GetRequest() *api.SubmitRequest {
@@ -6481,7 +6631,7 @@ type Signal struct {
 
 func (x *Signal) Reset() {
 	*x = Signal{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[46]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6493,7 +6643,7 @@ func (x *Signal) String() string {
 func (*Signal) ProtoMessage() {}
 
 func (x *Signal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[46]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6506,7 +6656,7 @@ func (x *Signal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Signal.ProtoReflect.Descriptor instead.
 func (*Signal) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{46}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Signal) GetValueJson() string {
@@ -6535,7 +6685,7 @@ type Excuse struct {
 
 func (x *Excuse) Reset() {
 	*x = Excuse{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[47]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6547,7 +6697,7 @@ func (x *Excuse) String() string {
 func (*Excuse) ProtoMessage() {}
 
 func (x *Excuse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[47]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6560,7 +6710,7 @@ func (x *Excuse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Excuse.ProtoReflect.Descriptor instead.
 func (*Excuse) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{47}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Excuse) GetWorkflow() string {
@@ -6595,7 +6745,7 @@ type PauseWithReads struct {
 
 func (x *PauseWithReads) Reset() {
 	*x = PauseWithReads{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[48]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6607,7 +6757,7 @@ func (x *PauseWithReads) String() string {
 func (*PauseWithReads) ProtoMessage() {}
 
 func (x *PauseWithReads) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[48]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6620,7 +6770,7 @@ func (x *PauseWithReads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseWithReads.ProtoReflect.Descriptor instead.
 func (*PauseWithReads) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{48}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *PauseWithReads) GetRelease() *api.Release {
@@ -6652,7 +6802,7 @@ type BuriedRead struct {
 
 func (x *BuriedRead) Reset() {
 	*x = BuriedRead{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[49]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6664,7 +6814,7 @@ func (x *BuriedRead) String() string {
 func (*BuriedRead) ProtoMessage() {}
 
 func (x *BuriedRead) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[49]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6677,7 +6827,7 @@ func (x *BuriedRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuriedRead.ProtoReflect.Descriptor instead.
 func (*BuriedRead) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{49}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *BuriedRead) GetName() []byte {
@@ -6729,7 +6879,7 @@ type Take struct {
 
 func (x *Take) Reset() {
 	*x = Take{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[50]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6741,7 +6891,7 @@ func (x *Take) String() string {
 func (*Take) ProtoMessage() {}
 
 func (x *Take) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[50]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6754,7 +6904,7 @@ func (x *Take) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Take.ProtoReflect.Descriptor instead.
 func (*Take) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{50}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Take) GetRequest() *api.Take {
@@ -6810,13 +6960,14 @@ type Decider struct {
 	TablesWritten []string `protobuf:"bytes,7201,rep,name=tables_written,json=tablesWritten,proto3" json:"tables_written,omitempty"`
 	KeptRoutes    []string `protobuf:"bytes,7202,rep,name=kept_routes,json=keptRoutes,proto3" json:"kept_routes,omitempty"` // of a promise's steps that are KEPT, or are EARLY and have no record
 	Prepares      bool     `protobuf:"varint,12600,opt,name=prepares,proto3" json:"prepares,omitempty"`                     // from level 6: it is a promise that has EARLY steps
+	LateFirst     bool     `protobuf:"varint,13400,opt,name=late_first,json=lateFirst,proto3" json:"late_first,omitempty"`  // with that: one apply makes its late steps, and a second commits the early ones
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Decider) Reset() {
 	*x = Decider{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[51]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6828,7 +6979,7 @@ func (x *Decider) String() string {
 func (*Decider) ProtoMessage() {}
 
 func (x *Decider) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[51]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6841,7 +6992,7 @@ func (x *Decider) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decider.ProtoReflect.Descriptor instead.
 func (*Decider) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{51}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Decider) GetKind() Decider_Kind {
@@ -6928,6 +7079,13 @@ func (x *Decider) GetPrepares() bool {
 	return false
 }
 
+func (x *Decider) GetLateFirst() bool {
+	if x != nil {
+		return x.LateFirst
+	}
+	return false
+}
+
 // Intents tells a lane's relay of some or all of the intents that have no verdict.
 type Intents struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -6950,7 +7108,7 @@ type Intents struct {
 
 func (x *Intents) Reset() {
 	*x = Intents{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[52]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6962,7 +7120,7 @@ func (x *Intents) String() string {
 func (*Intents) ProtoMessage() {}
 
 func (x *Intents) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[52]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6975,7 +7133,7 @@ func (x *Intents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intents.ProtoReflect.Descriptor instead.
 func (*Intents) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{52}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Intents) GetService() string {
@@ -7081,7 +7239,7 @@ type ParticipantMark struct {
 
 func (x *ParticipantMark) Reset() {
 	*x = ParticipantMark{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[53]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7093,7 +7251,7 @@ func (x *ParticipantMark) String() string {
 func (*ParticipantMark) ProtoMessage() {}
 
 func (x *ParticipantMark) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[53]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7106,7 +7264,7 @@ func (x *ParticipantMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParticipantMark.ProtoReflect.Descriptor instead.
 func (*ParticipantMark) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{53}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ParticipantMark) GetService() string {
@@ -7148,7 +7306,7 @@ type Intent struct {
 
 func (x *Intent) Reset() {
 	*x = Intent{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[54]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7160,7 +7318,7 @@ func (x *Intent) String() string {
 func (*Intent) ProtoMessage() {}
 
 func (x *Intent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[54]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7173,7 +7331,7 @@ func (x *Intent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intent.ProtoReflect.Descriptor instead.
 func (*Intent) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{54}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Intent) GetNumber() uint64 {
@@ -7254,7 +7412,7 @@ type StoppedIntent struct {
 
 func (x *StoppedIntent) Reset() {
 	*x = StoppedIntent{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[55]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7266,7 +7424,7 @@ func (x *StoppedIntent) String() string {
 func (*StoppedIntent) ProtoMessage() {}
 
 func (x *StoppedIntent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[55]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7279,7 +7437,7 @@ func (x *StoppedIntent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoppedIntent.ProtoReflect.Descriptor instead.
 func (*StoppedIntent) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{55}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *StoppedIntent) GetService() string {
@@ -7330,12 +7488,13 @@ type Verdicts struct {
 	Service     string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
 	Incarnation uint64                 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	Grant       uint64                 `protobuf:"varint,3,opt,name=grant,proto3" json:"grant,omitempty"`
-	Verdicts    []*Verdict             `protobuf:"bytes,4,rep,name=verdicts,proto3" json:"verdicts,omitempty"`                // consecutive; none if the request failed
-	Trouble     string                 `protobuf:"bytes,5,opt,name=trouble,proto3" json:"trouble,omitempty"`                  // why it failed, or why the service is slow
-	Diverged    bool                   `protobuf:"varint,6,opt,name=diverged,proto3" json:"diverged,omitempty"`               // the service's history of the lane is not the log's
-	Finished    *ParticipantMark       `protobuf:"bytes,1100,opt,name=finished,proto3" json:"finished,omitempty"`             // in place of verdicts: these have committed, or with `diverged` never will
-	Server      string                 `protobuf:"bytes,1250,opt,name=server,proto3" json:"server,omitempty"`                 // the one that gave the verdicts
-	BusyUs      int64                  `protobuf:"varint,12200,opt,name=busy_us,json=busyUs,proto3" json:"busy_us,omitempty"` // from level 6: how long the relay has waited for the database since its last verdicts
+	Verdicts    []*Verdict             `protobuf:"bytes,4,rep,name=verdicts,proto3" json:"verdicts,omitempty"`                   // consecutive; none if the request failed
+	Trouble     string                 `protobuf:"bytes,5,opt,name=trouble,proto3" json:"trouble,omitempty"`                     // why it failed, or why the service is slow
+	Diverged    bool                   `protobuf:"varint,6,opt,name=diverged,proto3" json:"diverged,omitempty"`                  // the service's history of the lane is not the log's
+	Finished    *ParticipantMark       `protobuf:"bytes,1100,opt,name=finished,proto3" json:"finished,omitempty"`                // in place of verdicts: these have committed, or with `diverged` never will
+	Server      string                 `protobuf:"bytes,1250,opt,name=server,proto3" json:"server,omitempty"`                    // the one that gave the verdicts
+	BusyUs      int64                  `protobuf:"varint,12200,opt,name=busy_us,json=busyUs,proto3" json:"busy_us,omitempty"`    // from level 6: how long the relay has waited for the database since its last verdicts
+	LeastUs     int64                  `protobuf:"varint,13200,opt,name=least_us,json=leastUs,proto3" json:"least_us,omitempty"` // from level 6: how long the round trips of a batch now take with no work, if that is known
 	// In place of verdicts: this database has so many of the LostPromises whose `before` is its number.
 	Searched      *ParticipantMark `protobuf:"bytes,7200,opt,name=searched,proto3" json:"searched,omitempty"`
 	LostPromises  uint64           `protobuf:"varint,7201,opt,name=lost_promises,json=lostPromises,proto3" json:"lost_promises,omitempty"`
@@ -7346,7 +7505,7 @@ type Verdicts struct {
 
 func (x *Verdicts) Reset() {
 	*x = Verdicts{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[56]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7358,7 +7517,7 @@ func (x *Verdicts) String() string {
 func (*Verdicts) ProtoMessage() {}
 
 func (x *Verdicts) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[56]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7371,7 +7530,7 @@ func (x *Verdicts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdicts.ProtoReflect.Descriptor instead.
 func (*Verdicts) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{56}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Verdicts) GetService() string {
@@ -7437,6 +7596,13 @@ func (x *Verdicts) GetBusyUs() int64 {
 	return 0
 }
 
+func (x *Verdicts) GetLeastUs() int64 {
+	if x != nil {
+		return x.LeastUs
+	}
+	return 0
+}
+
 func (x *Verdicts) GetSearched() *ParticipantMark {
 	if x != nil {
 		return x.Searched
@@ -7469,7 +7635,7 @@ type Steps struct {
 
 func (x *Steps) Reset() {
 	*x = Steps{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[57]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7481,7 +7647,7 @@ func (x *Steps) String() string {
 func (*Steps) ProtoMessage() {}
 
 func (x *Steps) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[57]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7494,7 +7660,7 @@ func (x *Steps) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Steps.ProtoReflect.Descriptor instead.
 func (*Steps) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{57}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Steps) GetSteps() []*Step {
@@ -7536,7 +7702,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[58]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7548,7 +7714,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[58]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7561,7 +7727,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{58}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Step) GetResource() string {
@@ -7651,7 +7817,7 @@ type TableNames struct {
 
 func (x *TableNames) Reset() {
 	*x = TableNames{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[59]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7663,7 +7829,7 @@ func (x *TableNames) String() string {
 func (*TableNames) ProtoMessage() {}
 
 func (x *TableNames) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[59]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7676,7 +7842,7 @@ func (x *TableNames) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableNames.ProtoReflect.Descriptor instead.
 func (*TableNames) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{59}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *TableNames) GetNames() []string {
@@ -7711,7 +7877,7 @@ type Verdict struct {
 
 func (x *Verdict) Reset() {
 	*x = Verdict{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[60]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7723,7 +7889,7 @@ func (x *Verdict) String() string {
 func (*Verdict) ProtoMessage() {}
 
 func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[60]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7736,7 +7902,7 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
 func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{60}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Verdict) GetKind() Verdict_Kind {
@@ -7840,7 +8006,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[61]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7852,7 +8018,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[61]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7865,7 +8031,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{61}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Row) GetResource() string {
@@ -7895,7 +8061,7 @@ type Join struct {
 
 func (x *Join) Reset() {
 	*x = Join{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[62]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7907,7 +8073,7 @@ func (x *Join) String() string {
 func (*Join) ProtoMessage() {}
 
 func (x *Join) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[62]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7920,7 +8086,7 @@ func (x *Join) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Join.ProtoReflect.Descriptor instead.
 func (*Join) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{62}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *Join) GetSettings() *Settings {
@@ -7965,7 +8131,7 @@ type Configure struct {
 
 func (x *Configure) Reset() {
 	*x = Configure{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[63]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7977,7 +8143,7 @@ func (x *Configure) String() string {
 func (*Configure) ProtoMessage() {}
 
 func (x *Configure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[63]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7990,7 +8156,7 @@ func (x *Configure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configure.ProtoReflect.Descriptor instead.
 func (*Configure) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{63}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *Configure) GetRequest() *api.ConfigureRequest {
@@ -8042,7 +8208,7 @@ type EarlierSchema struct {
 
 func (x *EarlierSchema) Reset() {
 	*x = EarlierSchema{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[64]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8054,7 +8220,7 @@ func (x *EarlierSchema) String() string {
 func (*EarlierSchema) ProtoMessage() {}
 
 func (x *EarlierSchema) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[64]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8067,7 +8233,7 @@ func (x *EarlierSchema) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarlierSchema.ProtoReflect.Descriptor instead.
 func (*EarlierSchema) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{64}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *EarlierSchema) GetTool() string {
@@ -8116,7 +8282,7 @@ type EarlierRequests struct {
 
 func (x *EarlierRequests) Reset() {
 	*x = EarlierRequests{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[65]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8128,7 +8294,7 @@ func (x *EarlierRequests) String() string {
 func (*EarlierRequests) ProtoMessage() {}
 
 func (x *EarlierRequests) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[65]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8141,7 +8307,7 @@ func (x *EarlierRequests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarlierRequests.ProtoReflect.Descriptor instead.
 func (*EarlierRequests) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{65}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *EarlierRequests) GetRequest() []string {
@@ -8169,7 +8335,7 @@ type EarlierOutcomeMemory struct {
 
 func (x *EarlierOutcomeMemory) Reset() {
 	*x = EarlierOutcomeMemory{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[66]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8181,7 +8347,7 @@ func (x *EarlierOutcomeMemory) String() string {
 func (*EarlierOutcomeMemory) ProtoMessage() {}
 
 func (x *EarlierOutcomeMemory) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[66]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8194,7 +8360,7 @@ func (x *EarlierOutcomeMemory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarlierOutcomeMemory.ProtoReflect.Descriptor instead.
 func (*EarlierOutcomeMemory) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{66}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *EarlierOutcomeMemory) GetRaisedWallMs() int64 {
@@ -8237,7 +8403,7 @@ type Configuration struct {
 
 func (x *Configuration) Reset() {
 	*x = Configuration{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[67]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8249,7 +8415,7 @@ func (x *Configuration) String() string {
 func (*Configuration) ProtoMessage() {}
 
 func (x *Configuration) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[67]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8262,7 +8428,7 @@ func (x *Configuration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configuration.ProtoReflect.Descriptor instead.
 func (*Configuration) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{67}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *Configuration) GetVersion() uint64 {
@@ -8397,7 +8563,7 @@ type Callers struct {
 
 func (x *Callers) Reset() {
 	*x = Callers{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[68]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8409,7 +8575,7 @@ func (x *Callers) String() string {
 func (*Callers) ProtoMessage() {}
 
 func (x *Callers) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[68]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8422,7 +8588,7 @@ func (x *Callers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Callers.ProtoReflect.Descriptor instead.
 func (*Callers) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{68}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *Callers) GetAnyone() bool {
@@ -8465,7 +8631,7 @@ type TokenOwner struct {
 
 func (x *TokenOwner) Reset() {
 	*x = TokenOwner{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[69]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8477,7 +8643,7 @@ func (x *TokenOwner) String() string {
 func (*TokenOwner) ProtoMessage() {}
 
 func (x *TokenOwner) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[69]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8490,7 +8656,7 @@ func (x *TokenOwner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenOwner.ProtoReflect.Descriptor instead.
 func (*TokenOwner) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{69}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *TokenOwner) GetFingerprint() string {
@@ -8532,7 +8698,7 @@ type Original struct {
 
 func (x *Original) Reset() {
 	*x = Original{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[70]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8544,7 +8710,7 @@ func (x *Original) String() string {
 func (*Original) ProtoMessage() {}
 
 func (x *Original) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[70]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8557,7 +8723,7 @@ func (x *Original) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Original.ProtoReflect.Descriptor instead.
 func (*Original) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{70}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *Original) GetName() string {
@@ -8592,7 +8758,7 @@ type Declare struct {
 
 func (x *Declare) Reset() {
 	*x = Declare{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[71]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8604,7 +8770,7 @@ func (x *Declare) String() string {
 func (*Declare) ProtoMessage() {}
 
 func (x *Declare) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[71]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8617,7 +8783,7 @@ func (x *Declare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Declare.ProtoReflect.Descriptor instead.
 func (*Declare) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{71}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *Declare) GetReplaces() uint64 {
@@ -8694,7 +8860,7 @@ type DroppedTool struct {
 
 func (x *DroppedTool) Reset() {
 	*x = DroppedTool{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[72]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8706,7 +8872,7 @@ func (x *DroppedTool) String() string {
 func (*DroppedTool) ProtoMessage() {}
 
 func (x *DroppedTool) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[72]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8719,7 +8885,7 @@ func (x *DroppedTool) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DroppedTool.ProtoReflect.Descriptor instead.
 func (*DroppedTool) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{72}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *DroppedTool) GetName() string {
@@ -8797,7 +8963,7 @@ type EarlierLifetime struct {
 
 func (x *EarlierLifetime) Reset() {
 	*x = EarlierLifetime{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[73]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8809,7 +8975,7 @@ func (x *EarlierLifetime) String() string {
 func (*EarlierLifetime) ProtoMessage() {}
 
 func (x *EarlierLifetime) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[73]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8822,7 +8988,7 @@ func (x *EarlierLifetime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarlierLifetime.ProtoReflect.Descriptor instead.
 func (*EarlierLifetime) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{73}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *EarlierLifetime) GetService() string {
@@ -8858,7 +9024,7 @@ type LoweredLifetime struct {
 
 func (x *LoweredLifetime) Reset() {
 	*x = LoweredLifetime{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[74]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8870,7 +9036,7 @@ func (x *LoweredLifetime) String() string {
 func (*LoweredLifetime) ProtoMessage() {}
 
 func (x *LoweredLifetime) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[74]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8883,7 +9049,7 @@ func (x *LoweredLifetime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoweredLifetime.ProtoReflect.Descriptor instead.
 func (*LoweredLifetime) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{74}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *LoweredLifetime) GetRoute() string {
@@ -8916,7 +9082,7 @@ type Leave struct {
 
 func (x *Leave) Reset() {
 	*x = Leave{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[75]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8928,7 +9094,7 @@ func (x *Leave) String() string {
 func (*Leave) ProtoMessage() {}
 
 func (x *Leave) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[75]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8941,7 +9107,7 @@ func (x *Leave) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leave.ProtoReflect.Descriptor instead.
 func (*Leave) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{75}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{76}
 }
 
 type Identity struct {
@@ -8955,7 +9121,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[76]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8967,7 +9133,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[76]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8980,7 +9146,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{76}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *Identity) GetCluster() string {
@@ -9031,7 +9197,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[77]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9043,7 +9209,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[77]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9056,7 +9222,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{77}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *Settings) GetLeaseUs() int64 {
@@ -9205,7 +9371,7 @@ type OutcomeExtension struct {
 
 func (x *OutcomeExtension) Reset() {
 	*x = OutcomeExtension{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[78]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9217,7 +9383,7 @@ func (x *OutcomeExtension) String() string {
 func (*OutcomeExtension) ProtoMessage() {}
 
 func (x *OutcomeExtension) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[78]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9230,7 +9396,7 @@ func (x *OutcomeExtension) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomeExtension.ProtoReflect.Descriptor instead.
 func (*OutcomeExtension) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{78}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *OutcomeExtension) GetPosition() uint64 {
@@ -9272,7 +9438,7 @@ type EmbeddedCollection struct {
 
 func (x *EmbeddedCollection) Reset() {
 	*x = EmbeddedCollection{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[79]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9284,7 +9450,7 @@ func (x *EmbeddedCollection) String() string {
 func (*EmbeddedCollection) ProtoMessage() {}
 
 func (x *EmbeddedCollection) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[79]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9297,7 +9463,7 @@ func (x *EmbeddedCollection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EmbeddedCollection.ProtoReflect.Descriptor instead.
 func (*EmbeddedCollection) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{79}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *EmbeddedCollection) GetName() string {
@@ -9330,7 +9496,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[80]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9342,7 +9508,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[80]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9355,7 +9521,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{80}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *Route) GetName() string {
@@ -9425,7 +9591,7 @@ type ServiceLimits struct {
 
 func (x *ServiceLimits) Reset() {
 	*x = ServiceLimits{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[81]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9437,7 +9603,7 @@ func (x *ServiceLimits) String() string {
 func (*ServiceLimits) ProtoMessage() {}
 
 func (x *ServiceLimits) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[81]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9450,7 +9616,7 @@ func (x *ServiceLimits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceLimits.ProtoReflect.Descriptor instead.
 func (*ServiceLimits) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{81}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *ServiceLimits) GetName() string {
@@ -9536,14 +9702,16 @@ type HeartbeatBatch struct {
 	Sick            bool                   `protobuf:"varint,1150,opt,name=sick,proto3" json:"sick,omitempty"`                                      // from level 4: the gateway is much slower than the others
 	NoRelayLease    bool                   `protobuf:"varint,910,opt,name=no_relay_lease,json=noRelayLease,proto3" json:"no_relay_lease,omitempty"` // for a home that is unaware_of_restore, and would give out what it must park
 	Errors          []*ServiceError        `protobuf:"bytes,1190,rep,name=errors,proto3" json:"errors,omitempty"`
-	SilentDatabases []string               `protobuf:"bytes,1450,rep,name=silent_databases,json=silentDatabases,proto3" json:"silent_databases,omitempty"` // see gateway/silentreads.go
+	SilentDatabases []string               `protobuf:"bytes,1450,rep,name=silent_databases,json=silentDatabases,proto3" json:"silent_databases,omitempty"` // see gateway/run/silentreads.go
+	FullDatabases   []string               `protobuf:"bytes,13600,rep,name=full_databases,json=fullDatabases,proto3" json:"full_databases,omitempty"`      // that have refused this gateway a session
+	Trips           *Trips                 `protobuf:"bytes,13800,opt,name=trips,proto3" json:"trips,omitempty"`                                           // from level 6, every few seconds
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
 
 func (x *HeartbeatBatch) Reset() {
 	*x = HeartbeatBatch{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[82]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9555,7 +9723,7 @@ func (x *HeartbeatBatch) String() string {
 func (*HeartbeatBatch) ProtoMessage() {}
 
 func (x *HeartbeatBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[82]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9568,7 +9736,7 @@ func (x *HeartbeatBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatBatch.ProtoReflect.Descriptor instead.
 func (*HeartbeatBatch) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{82}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *HeartbeatBatch) GetLeases() []uint64 {
@@ -9641,6 +9809,117 @@ func (x *HeartbeatBatch) GetSilentDatabases() []string {
 	return nil
 }
 
+func (x *HeartbeatBatch) GetFullDatabases() []string {
+	if x != nil {
+		return x.FullDatabases
+	}
+	return nil
+}
+
+func (x *HeartbeatBatch) GetTrips() *Trips {
+	if x != nil {
+		return x.Trips
+	}
+	return nil
+}
+
+// Trips is how long a gateway's round trips to databases have lately taken. One that it has hardly used is left out.
+type Trips struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Trips         []*Trip                `protobuf:"bytes,1,rep,name=trips,proto3" json:"trips,omitempty"` // by database
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Trips) Reset() {
+	*x = Trips{}
+	mi := &file_internal_transport_wire_log_proto_msgTypes[84]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Trips) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Trips) ProtoMessage() {}
+
+func (x *Trips) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_wire_log_proto_msgTypes[84]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Trips.ProtoReflect.Descriptor instead.
+func (*Trips) Descriptor() ([]byte, []int) {
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{84}
+}
+
+func (x *Trips) GetTrips() []*Trip {
+	if x != nil {
+		return x.Trips
+	}
+	return nil
+}
+
+type Trip struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Database      string                 `protobuf:"bytes,1,opt,name=database,proto3" json:"database,omitempty"`
+	MeanUs        int64                  `protobuf:"varint,2,opt,name=mean_us,json=meanUs,proto3" json:"mean_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Trip) Reset() {
+	*x = Trip{}
+	mi := &file_internal_transport_wire_log_proto_msgTypes[85]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Trip) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Trip) ProtoMessage() {}
+
+func (x *Trip) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_wire_log_proto_msgTypes[85]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Trip.ProtoReflect.Descriptor instead.
+func (*Trip) Descriptor() ([]byte, []int) {
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{85}
+}
+
+func (x *Trip) GetDatabase() string {
+	if x != nil {
+		return x.Database
+	}
+	return ""
+}
+
+func (x *Trip) GetMeanUs() int64 {
+	if x != nil {
+		return x.MeanUs
+	}
+	return 0
+}
+
 // Offers is the hosted services that a gateway's workers will run.
 type Offers struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -9652,7 +9931,7 @@ type Offers struct {
 
 func (x *Offers) Reset() {
 	*x = Offers{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[83]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9664,7 +9943,7 @@ func (x *Offers) String() string {
 func (*Offers) ProtoMessage() {}
 
 func (x *Offers) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[83]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9677,7 +9956,7 @@ func (x *Offers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offers.ProtoReflect.Descriptor instead.
 func (*Offers) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{83}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *Offers) GetNumber() uint64 {
@@ -9704,7 +9983,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[84]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9716,7 +9995,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[84]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9729,7 +10008,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{84}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *Offer) GetService() string {
@@ -9756,14 +10035,15 @@ type Forward struct {
 	Invocation     *api.Invocation        `protobuf:"bytes,4,opt,name=invocation,proto3" json:"invocation,omitempty"` // with
 	Contract       uint64                 `protobuf:"fixed64,5,opt,name=contract,proto3" json:"contract,omitempty"`
 	DeadlineWallMs int64                  `protobuf:"varint,6,opt,name=deadline_wall_ms,json=deadlineWallMs,proto3" json:"deadline_wall_ms,omitempty"`
-	Answer         *api.Return            `protobuf:"bytes,7,opt,name=answer,proto3" json:"answer,omitempty"` // in place of those three
+	Answer         *api.Return            `protobuf:"bytes,7,opt,name=answer,proto3" json:"answer,omitempty"`                                                    // in place of those three
+	AddedArguments []uint64               `protobuf:"fixed64,13500,rep,packed,name=added_arguments,json=addedArguments,proto3" json:"added_arguments,omitempty"` // that the invocation gives, and its worker must have
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Forward) Reset() {
 	*x = Forward{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[85]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9775,7 +10055,7 @@ func (x *Forward) String() string {
 func (*Forward) ProtoMessage() {}
 
 func (x *Forward) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[85]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9788,7 +10068,7 @@ func (x *Forward) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forward.ProtoReflect.Descriptor instead.
 func (*Forward) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{85}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *Forward) GetFrom() uint64 {
@@ -9840,6 +10120,13 @@ func (x *Forward) GetAnswer() *api.Return {
 	return nil
 }
 
+func (x *Forward) GetAddedArguments() []uint64 {
+	if x != nil {
+		return x.AddedArguments
+	}
+	return nil
+}
+
 // Ticket says which send of which effect a worker's result belongs to. Gateways sign it.
 type Ticket struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -9851,7 +10138,7 @@ type Ticket struct {
 
 func (x *Ticket) Reset() {
 	*x = Ticket{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[86]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9863,7 +10150,7 @@ func (x *Ticket) String() string {
 func (*Ticket) ProtoMessage() {}
 
 func (x *Ticket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[86]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9876,7 +10163,7 @@ func (x *Ticket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ticket.ProtoReflect.Descriptor instead.
 func (*Ticket) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{86}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *Ticket) GetReport() *Report {
@@ -9904,7 +10191,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[87]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9916,7 +10203,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[87]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9929,7 +10216,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{87}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *Grant) GetWorker() string {
@@ -9963,7 +10250,7 @@ type Payload struct {
 
 func (x *Payload) Reset() {
 	*x = Payload{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[88]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9975,7 +10262,7 @@ func (x *Payload) String() string {
 func (*Payload) ProtoMessage() {}
 
 func (x *Payload) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[88]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9988,7 +10275,7 @@ func (x *Payload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payload.ProtoReflect.Descriptor instead.
 func (*Payload) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{88}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *Payload) GetTool() string {
@@ -10095,7 +10382,7 @@ type Effect struct {
 
 func (x *Effect) Reset() {
 	*x = Effect{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[89]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10107,7 +10394,7 @@ func (x *Effect) String() string {
 func (*Effect) ProtoMessage() {}
 
 func (x *Effect) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[89]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10120,7 +10407,7 @@ func (x *Effect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Effect.ProtoReflect.Descriptor instead.
 func (*Effect) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{89}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *Effect) GetId() uint64 {
@@ -10444,6 +10731,7 @@ type Links struct {
 	HoldPhase      uint32 `protobuf:"varint,1021,opt,name=hold_phase,json=holdPhase,proto3" json:"hold_phase,omitempty"`
 	PatientUntilUs int64  `protobuf:"varint,1022,opt,name=patient_until_us,json=patientUntilUs,proto3" json:"patient_until_us,omitempty"`
 	Admitted       bool   `protobuf:"varint,1023,opt,name=admitted,proto3" json:"admitted,omitempty"`                                 // the orderer counts it among its service's purchases, as it does until it is first parked
+	RateKey        uint64 `protobuf:"fixed64,1603,opt,name=rate_key,json=rateKey,proto3" json:"rate_key,omitempty"`                   // unless 0, it is also counted under this key of its service's rate
 	ClockErrorMs   int64  `protobuf:"varint,1024,opt,name=clock_error_ms,json=clockErrorMs,proto3" json:"clock_error_ms,omitempty"`   // as in Held
 	HoldOverInUs   int64  `protobuf:"varint,1025,opt,name=hold_over_in_us,json=holdOverInUs,proto3" json:"hold_over_in_us,omitempty"` // unless 0, how long after its commit its hold must have run out. A home has another clock
 	HoldEndsInMs   int64  `protobuf:"varint,1601,opt,name=hold_ends_in_ms,json=holdEndsInMs,proto3" json:"hold_ends_in_ms,omitempty"` // likewise, how long after its commit its hold may expire
@@ -10453,7 +10741,7 @@ type Links struct {
 
 func (x *Links) Reset() {
 	*x = Links{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[90]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10465,7 +10753,7 @@ func (x *Links) String() string {
 func (*Links) ProtoMessage() {}
 
 func (x *Links) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[90]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10478,7 +10766,7 @@ func (x *Links) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Links.ProtoReflect.Descriptor instead.
 func (*Links) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{90}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *Links) GetLost() *Confirmed {
@@ -10887,6 +11175,13 @@ func (x *Links) GetAdmitted() bool {
 	return false
 }
 
+func (x *Links) GetRateKey() uint64 {
+	if x != nil {
+		return x.RateKey
+	}
+	return 0
+}
+
 func (x *Links) GetClockErrorMs() int64 {
 	if x != nil {
 		return x.ClockErrorMs
@@ -10920,7 +11215,7 @@ type Write struct {
 
 func (x *Write) Reset() {
 	*x = Write{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[91]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10932,7 +11227,7 @@ func (x *Write) String() string {
 func (*Write) ProtoMessage() {}
 
 func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[91]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10945,7 +11240,7 @@ func (x *Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write.ProtoReflect.Descriptor instead.
 func (*Write) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{91}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *Write) GetResource() string {
@@ -10981,7 +11276,7 @@ type Reference struct {
 
 func (x *Reference) Reset() {
 	*x = Reference{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[92]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10993,7 +11288,7 @@ func (x *Reference) String() string {
 func (*Reference) ProtoMessage() {}
 
 func (x *Reference) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[92]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11006,7 +11301,7 @@ func (x *Reference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reference.ProtoReflect.Descriptor instead.
 func (*Reference) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{92}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{95}
 }
 
 func (x *Reference) GetIndex() uint32 {
@@ -11053,7 +11348,7 @@ type Job struct {
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[93]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11065,7 +11360,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[93]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11078,7 +11373,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{93}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{96}
 }
 
 func (x *Job) GetGrant() uint64 {
@@ -11135,7 +11430,7 @@ type Assigned struct {
 
 func (x *Assigned) Reset() {
 	*x = Assigned{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[94]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11147,7 +11442,7 @@ func (x *Assigned) String() string {
 func (*Assigned) ProtoMessage() {}
 
 func (x *Assigned) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[94]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11160,7 +11455,7 @@ func (x *Assigned) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assigned.ProtoReflect.Descriptor instead.
 func (*Assigned) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{94}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{97}
 }
 
 func (x *Assigned) GetGateway() uint64 {
@@ -11200,7 +11495,7 @@ type Send struct {
 
 func (x *Send) Reset() {
 	*x = Send{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[95]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11212,7 +11507,7 @@ func (x *Send) String() string {
 func (*Send) ProtoMessage() {}
 
 func (x *Send) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[95]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11225,7 +11520,7 @@ func (x *Send) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Send.ProtoReflect.Descriptor instead.
 func (*Send) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{95}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{98}
 }
 
 func (x *Send) GetEffect() uint64 {
@@ -11288,7 +11583,7 @@ type AskPermit struct {
 
 func (x *AskPermit) Reset() {
 	*x = AskPermit{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[96]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11300,7 +11595,7 @@ func (x *AskPermit) String() string {
 func (*AskPermit) ProtoMessage() {}
 
 func (x *AskPermit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[96]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11313,7 +11608,7 @@ func (x *AskPermit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AskPermit.ProtoReflect.Descriptor instead.
 func (*AskPermit) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{96}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{99}
 }
 
 func (x *AskPermit) GetService() string {
@@ -11394,7 +11689,7 @@ type ShutoutNews struct {
 
 func (x *ShutoutNews) Reset() {
 	*x = ShutoutNews{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[97]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[100]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11406,7 +11701,7 @@ func (x *ShutoutNews) String() string {
 func (*ShutoutNews) ProtoMessage() {}
 
 func (x *ShutoutNews) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[97]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[100]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11419,7 +11714,7 @@ func (x *ShutoutNews) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShutoutNews.ProtoReflect.Descriptor instead.
 func (*ShutoutNews) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{97}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{100}
 }
 
 func (x *ShutoutNews) GetEvent() ShutoutNews_Event {
@@ -11476,7 +11771,7 @@ type Throttled struct {
 
 func (x *Throttled) Reset() {
 	*x = Throttled{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[98]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[101]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11488,7 +11783,7 @@ func (x *Throttled) String() string {
 func (*Throttled) ProtoMessage() {}
 
 func (x *Throttled) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[98]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[101]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11501,7 +11796,7 @@ func (x *Throttled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Throttled.ProtoReflect.Descriptor instead.
 func (*Throttled) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{98}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{101}
 }
 
 func (x *Throttled) GetSlowedUs() int64 {
@@ -11539,7 +11834,7 @@ type Permit struct {
 
 func (x *Permit) Reset() {
 	*x = Permit{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[99]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[102]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11551,7 +11846,7 @@ func (x *Permit) String() string {
 func (*Permit) ProtoMessage() {}
 
 func (x *Permit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[99]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[102]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11564,7 +11859,7 @@ func (x *Permit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Permit.ProtoReflect.Descriptor instead.
 func (*Permit) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{99}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{102}
 }
 
 func (x *Permit) GetGranted() bool {
@@ -11619,7 +11914,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[100]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[103]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11631,7 +11926,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[100]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[103]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11644,7 +11939,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{100}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{103}
 }
 
 func (x *Report) GetEffect() uint64 {
@@ -11719,7 +12014,7 @@ type Postponement struct {
 
 func (x *Postponement) Reset() {
 	*x = Postponement{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[101]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[104]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11731,7 +12026,7 @@ func (x *Postponement) String() string {
 func (*Postponement) ProtoMessage() {}
 
 func (x *Postponement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[101]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[104]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11744,7 +12039,7 @@ func (x *Postponement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Postponement.ProtoReflect.Descriptor instead.
 func (*Postponement) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{101}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{104}
 }
 
 func (x *Postponement) GetPauseUs() int64 {
@@ -11818,7 +12113,7 @@ type Failing struct {
 
 func (x *Failing) Reset() {
 	*x = Failing{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[102]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[105]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11830,7 +12125,7 @@ func (x *Failing) String() string {
 func (*Failing) ProtoMessage() {}
 
 func (x *Failing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[102]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[105]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11843,7 +12138,7 @@ func (x *Failing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failing.ProtoReflect.Descriptor instead.
 func (*Failing) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{102}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{105}
 }
 
 func (x *Failing) GetCount() uint32 {
@@ -11959,7 +12254,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[103]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[106]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11971,7 +12266,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[103]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[106]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11984,7 +12279,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{103}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{106}
 }
 
 func (x *Result) GetKind() Result_Kind {
@@ -12128,7 +12423,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[104]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[107]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12140,7 +12435,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[104]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[107]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12153,7 +12448,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{104}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{107}
 }
 
 func (x *Receipt) GetBase() *Base {
@@ -12210,7 +12505,7 @@ type Digest struct {
 
 func (x *Digest) Reset() {
 	*x = Digest{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[105]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[108]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12222,7 +12517,7 @@ func (x *Digest) String() string {
 func (*Digest) ProtoMessage() {}
 
 func (x *Digest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[105]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[108]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12235,7 +12530,7 @@ func (x *Digest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digest.ProtoReflect.Descriptor instead.
 func (*Digest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{105}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{108}
 }
 
 func (x *Digest) GetLeadership() uint64 {
@@ -12270,7 +12565,7 @@ type ServiceError struct {
 
 func (x *ServiceError) Reset() {
 	*x = ServiceError{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[106]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[109]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12282,7 +12577,7 @@ func (x *ServiceError) String() string {
 func (*ServiceError) ProtoMessage() {}
 
 func (x *ServiceError) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[106]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[109]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12295,7 +12590,7 @@ func (x *ServiceError) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceError.ProtoReflect.Descriptor instead.
 func (*ServiceError) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{106}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{109}
 }
 
 func (x *ServiceError) GetService() string {
@@ -12324,7 +12619,7 @@ type OwedTo struct {
 
 func (x *OwedTo) Reset() {
 	*x = OwedTo{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[107]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[110]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12336,7 +12631,7 @@ func (x *OwedTo) String() string {
 func (*OwedTo) ProtoMessage() {}
 
 func (x *OwedTo) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[107]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[110]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12349,7 +12644,7 @@ func (x *OwedTo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OwedTo.ProtoReflect.Descriptor instead.
 func (*OwedTo) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{107}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{110}
 }
 
 func (x *OwedTo) GetWorkflow() string {
@@ -12384,7 +12679,7 @@ type Wake struct {
 
 func (x *Wake) Reset() {
 	*x = Wake{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[108]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[111]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12396,7 +12691,7 @@ func (x *Wake) String() string {
 func (*Wake) ProtoMessage() {}
 
 func (x *Wake) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[108]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[111]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12409,7 +12704,7 @@ func (x *Wake) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wake.ProtoReflect.Descriptor instead.
 func (*Wake) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{108}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{111}
 }
 
 func (x *Wake) GetAsleep() []uint64 {
@@ -12430,7 +12725,7 @@ var File_internal_transport_wire_log_proto protoreflect.FileDescriptor
 
 const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\n" +
-	"!internal/transport/wire/log.proto\x12\vsluice.wire\x1a\x10api/sluice.proto\x1a\"internal/transport/wire/lost.proto\x1a&internal/transport/wire/schedule.proto\x1a%internal/transport/wire/promise.proto\"\xac\x01\n" +
+	"!internal/transport/wire/log.proto\x12\vsluice.wire\x1a\x10api/sluice.proto\x1a\"internal/transport/wire/lost.proto\x1a&internal/transport/wire/schedule.proto\x1a%internal/transport/wire/promise.proto\"\xc4\x01\n" +
 	"\x05Entry\x12\x1d\n" +
 	"\n" +
 	"elapsed_us\x18\x01 \x01(\x03R\telapsedUs\x12\x17\n" +
@@ -12439,7 +12734,8 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\n" +
 	"leadership\x18d \x01(\x06R\n" +
 	"leadership\x12\x1d\n" +
-	"\tcommitted\x18\xb0; \x01(\x04R\tcommitted\"S\n" +
+	"\tcommitted\x18\xb0; \x01(\x04R\tcommitted\x12\x16\n" +
+	"\x06lag_us\x18\xacf \x01(\x03R\x05lagUs\"S\n" +
 	"\x05Batch\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\x06R\agateway\x120\n" +
 	"\bcommands\x18\x02 \x03(\v2\x14.sluice.wire.CommandR\bcommands\"\x9f\x18\n" +
@@ -12525,7 +12821,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x10LifetimesMsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01B\x06\n" +
-	"\x04bodyJ\x06\b\xd8\t\x10\xd9\t\"\x9a\x0e\n" +
+	"\x04bodyJ\x06\b\xd8\t\x10\xd9\t\"\xca\x0e\n" +
 	"\x05Query\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12;\n" +
 	"\x0eunless_decided\x18F \x01(\v2\x14.sluice.wire.AttemptR\runlessDecided\x12+\n" +
@@ -12534,7 +12830,8 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\fversion_only\x18\xaa\x06 \x01(\bR\vversionOnly\x12.\n" +
 	"\x13unless_home_is_down\x18\x8f\a \x01(\bR\x10unlessHomeIsDown\x12,\n" +
 	"\x11committing_before\x18\x8e\a \x01(\x04R\x10committingBefore\x12'\n" +
-	"\x04pull\x18\x0e \x01(\v2\x11.sluice.wire.PullH\x00R\x04pull\x12*\n" +
+	"\x04pull\x18\x0e \x01(\v2\x11.sluice.wire.PullH\x00R\x04pull\x12.\n" +
+	"\x06letter\x18\xf4g \x01(\v2\x13.sluice.wire.LetterH\x00R\x06letter\x12*\n" +
 	"\x04peek\x18\x02 \x01(\v2\x14.sluice.wire.AttemptH\x00R\x04peek\x12*\n" +
 	"\x05probe\x18\x03 \x01(\v2\x12.sluice.wire.ProbeH\x00R\x05probe\x12.\n" +
 	"\x06search\x18\xd8\x04 \x01(\v2\x13.sluice.wire.SearchH\x00R\x06search\x12%\n" +
@@ -12575,7 +12872,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"offered_by\x18\x84\x02 \x01(\tH\x00R\tofferedBy\x125\n" +
 	"\vhas_reached\x18\xb6\x02 \x01(\v2\x11.sluice.wire.MarkH\x00R\n" +
 	"hasReachedB\x06\n" +
-	"\x04body\"\xb1\x19\n" +
+	"\x04body\"\xd9\x19\n" +
 	"\x05Reply\x12@\n" +
 	"\x0eended_promises\x18\xb8b \x01(\v2\x18.sluice.wire.PromiseListR\rendedPromises\x12$\n" +
 	"\rwants_callers\x18\x90N \x01(\bR\fwantsCallers\x12\x0e\n" +
@@ -12608,7 +12905,8 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\fhome_is_down\x18\xe99 \x01(\bR\n" +
 	"homeIsDown\x12\x1c\n" +
 	"\thas_place\x18\xea\b \x01(\bR\bhasPlace\x12\"\n" +
-	"\fclosed_lanes\x18\xeb\b \x03(\tR\vclosedLanes\x12\x19\n" +
+	"\fclosed_lanes\x18\xeb\b \x03(\tR\vclosedLanes\x12&\n" +
+	"\x0efull_databases\x18\xa0j \x03(\tR\rfullDatabases\x12\x19\n" +
 	"\aundoing\x18\x82\x01 \x01(\bR\aundoing\x12\x1f\n" +
 	"\vlost_leases\x18\n" +
 	" \x03(\x04R\n" +
@@ -12856,7 +13154,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\n" +
 	"\b_ceilingJ\x06\b\xb6\a\x10\xb7\aJ\x06\b\xc8\x1a\x10\xc9\x1a\" \n" +
 	"\x04Undo\x12\x18\n" +
-	"\aeffects\x18\x01 \x03(\x04R\aeffects\"\xd5\n" +
+	"\aeffects\x18\x01 \x03(\x04R\aeffects\"\xf7\n" +
 	"\n" +
 	"\x04Seal\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x123\n" +
@@ -12897,7 +13195,9 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x06caller\x18\xd86 \x01(\v2\x14.sluice.wire.AttemptR\x06caller\x12\x19\n" +
 	"\acovered\x18\xd96 \x03(\tR\acovered\x12=\n" +
 	"\runread_writes\x18\xda6 \x03(\v2\x17.sluice.wire.OpaqueReadR\funreadWrites\x12\"\n" +
-	"\fneeds_repair\x18\x9cc \x01(\bR\vneedsRepairB\x0f\n" +
+	"\fneeds_repair\x18\x9cc \x01(\bR\vneedsRepair\x12 \n" +
+	"\vlost_ticket\x18\xf4g \x01(\bR\n" +
+	"lostTicketB\x0f\n" +
 	"\r_reread_afterJ\x06\b\xf0\x01\x10\xf1\x01J\x06\b\xde\x16\x10\xdf\x16J\x06\b\xdf\x16\x10\xe0\x16J\x06\b\xe0\x16\x10\xe1\x16\"h\n" +
 	"\x04Told\x12\x14\n" +
 	"\x05route\x18\x01 \x01(\tR\x05route\x12\x1c\n" +
@@ -12916,7 +13216,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\aeffects\x18\xe8\a \x01(\tR\aeffects\x12\x1f\n" +
 	"\vstops_clock\x18\x04 \x01(\bR\n" +
 	"stopsClock\x12\x15\n" +
-	"\x05owner\x18\xe6\x06 \x01(\tR\x05owner\"\xf2\x02\n" +
+	"\x05owner\x18\xe6\x06 \x01(\tR\x05owner\"\x8e\x03\n" +
 	"\x06Access\x12%\n" +
 	"\x04base\x18\x01 \x01(\v2\x11.sluice.wire.BaseR\x04base\x12!\n" +
 	"\x03ops\x18\x02 \x03(\v2\x0f.sluice.wire.OpR\x03ops\x12\x18\n" +
@@ -12931,7 +13231,8 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	" \x01(\x0e2\x18.sluice.wire.ReservationR\vreservation\x12\x1e\n" +
 	"\n" +
 	"leading_ms\x18\xcc: \x01(\x03R\tleadingMs\x12\x17\n" +
-	"\x06chains\x18\x9cc \x01(\bR\x06chains\"\xcb\x01\n" +
+	"\x06chains\x18\x9cc \x01(\bR\x06chains\x12\x1a\n" +
+	"\bmet_held\x18\x94n \x01(\bR\ametHeld\"\xcb\x01\n" +
 	"\x06Search\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\tR\n" +
@@ -12942,7 +13243,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x05limit\x18\x05 \x01(\rR\x05limit\x12\x18\n" +
 	"\adecided\x18\x06 \x01(\bR\adecided\x12\x12\n" +
 	"\x04keys\x18\a \x03(\tR\x04keys\x12\x1b\n" +
-	"\breplaced\x18\xc1> \x03(\tR\breplaced\"\x82\x02\n" +
+	"\breplaced\x18\xc1> \x03(\tR\breplaced\"\xda\x02\n" +
 	"\x02Op\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.sluice.wire.Op.KindR\x04kind\x12\x14\n" +
 	"\x05field\x18\x02 \x01(\tR\x05field\x12\x14\n" +
@@ -12950,7 +13251,12 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x05delta\x18\x04 \x01(\x12R\x05delta\x12\x15\n" +
 	"\x03min\x18\x05 \x01(\x12H\x00R\x03min\x88\x01\x01\x12\x15\n" +
 	"\x03max\x18\x06 \x01(\x12H\x01R\x03max\x88\x01\x01\x12\x18\n" +
-	"\arefused\x18\a \x01(\bR\arefused\"8\n" +
+	"\arefused\x18\a \x01(\bR\arefused\x12\x14\n" +
+	"\x05scale\x18\b \x01(\rR\x05scale\x12\x1e\n" +
+	"\n" +
+	"of_decline\x18\xd8h \x01(\bR\tofDecline\x12 \n" +
+	"\vonly_exists\x18\xd9h \x01(\bR\n" +
+	"onlyExists\"8\n" +
 	"\x04Kind\x12\a\n" +
 	"\x03GET\x10\x00\x12\t\n" +
 	"\x05CHECK\x10\x01\x12\a\n" +
@@ -12986,7 +13292,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\n" +
 	"leading_ms\x18\xcc: \x01(\x03R\tleadingMs\x12\x1e\n" +
 	"\n" +
-	"slowest_ms\x18\xcd: \x01(\x03R\tslowestMs\"\x89\x04\n" +
+	"slowest_ms\x18\xcd: \x01(\x03R\tslowestMs\"\xa2\x04\n" +
 	"\x05Stale\x12-\n" +
 	"\x12only_balances_left\x18\xd4\x16 \x01(\bR\x10onlyBalancesLeft\x12\x1a\n" +
 	"\bvalid_at\x18\xd5\x16 \x01(\x04R\avalidAt\x12 \n" +
@@ -13000,15 +13306,21 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\averdict\x18\x82\x01 \x01(\v2\x14.sluice.wire.VerdictR\averdict\x12\x11\n" +
 	"\x03yes\x18\xe6\x01 \x01(\x04R\x03yes\x12\"\n" +
 	"\fread_digests\x18\xe7\x01 \x03(\fR\vreadDigests\x122\n" +
-	"\bchanging\x18\xea\b \x01(\v2\x15.sluice.wire.ChangingR\bchanging\x12\x19\n" +
+	"\bchanging\x18\xea\b \x01(\v2\x15.sluice.wire.ChangingR\bchanging\x12\x17\n" +
+	"\x06ticket\x18\xf4g \x01(\x04R\x06ticket\x12\x19\n" +
 	"\alookups\x18\xe89 \x01(\bR\alookups\x12\x19\n" +
 	"\acovered\x18\xd86 \x03(\tR\acovered\x12\x1d\n" +
-	"\tovertaken\x18\xd96 \x03(\tR\tovertakenJ\x06\b\xf0\x01\x10\xf1\x01J\x06\b\xde\x16\x10\xdf\x16\"h\n" +
+	"\tovertaken\x18\xd96 \x03(\tR\tovertakenJ\x06\b\xf0\x01\x10\xf1\x01J\x06\b\xde\x16\x10\xdf\x16\"\x8c\x01\n" +
 	"\bChanging\x12\x1a\n" +
 	"\bresource\x18\x01 \x01(\tR\bresource\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\fR\x04from\x12\x1b\n" +
 	"\twithin_us\x18\x03 \x01(\x03R\bwithinUs\x12\x0f\n" +
-	"\x02to\x18\xaa\v \x01(\fR\x02to\";\n" +
+	"\x02to\x18\xaa\v \x01(\fR\x02to\x12\"\n" +
+	"\fafter_ticket\x18\xf4g \x01(\x04R\vafterTicket\"h\n" +
+	"\x06Letter\x12\x16\n" +
+	"\x06ticket\x18\x01 \x01(\x04R\x06ticket\x12)\n" +
+	"\x06values\x18\x02 \x03(\v2\x11.sluice.wire.BaseR\x06values\x12\x1b\n" +
+	"\twithin_us\x18\x03 \x01(\x03R\bwithinUs\";\n" +
 	"\aRefusal\x12\x14\n" +
 	"\x05bound\x18\x01 \x01(\tR\x05bound\x12\x1a\n" +
 	"\bworkflow\x18\x02 \x01(\tR\bworkflow\"1\n" +
@@ -13062,7 +13374,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\n" +
 	"timeout_us\x18\x03 \x01(\x03R\ttimeoutUs\x12\x13\n" +
 	"\x04most\x18\xf9\b \x01(\rR\x04most\x12\x0f\n" +
-	"\x02id\x18\xe89 \x01(\x04R\x02id\"\xb7\x03\n" +
+	"\x02id\x18\xe89 \x01(\x04R\x02id\"\xd7\x03\n" +
 	"\aDecider\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.sluice.wire.Decider.KindR\x04kind\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x14\n" +
@@ -13079,7 +13391,9 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x0etables_written\x18\xa18 \x03(\tR\rtablesWritten\x12 \n" +
 	"\vkept_routes\x18\xa28 \x03(\tR\n" +
 	"keptRoutes\x12\x1b\n" +
-	"\bprepares\x18\xb8b \x01(\bR\bprepares\"%\n" +
+	"\bprepares\x18\xb8b \x01(\bR\bprepares\x12\x1e\n" +
+	"\n" +
+	"late_first\x18\xd8h \x01(\bR\tlateFirst\"%\n" +
 	"\x04Kind\x12\b\n" +
 	"\x04LANE\x10\x00\x12\t\n" +
 	"\x05STORE\x10\x01\x12\b\n" +
@@ -13123,7 +13437,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\adecided\x18\x03 \x01(\x04R\adecided\x12\x10\n" +
 	"\x03ids\x18\x04 \x03(\x06R\x03ids\x12\x16\n" +
 	"\x06number\x18\x05 \x01(\x04R\x06number\x12\x1d\n" +
-	"\tdatabases\x18\xbc7 \x03(\tR\tdatabases\"\xac\x03\n" +
+	"\tdatabases\x18\xbc7 \x03(\tR\tdatabases\"\xc8\x03\n" +
 	"\bVerdicts\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x14\n" +
@@ -13133,7 +13447,8 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\bdiverged\x18\x06 \x01(\bR\bdiverged\x129\n" +
 	"\bfinished\x18\xcc\b \x01(\v2\x1c.sluice.wire.ParticipantMarkR\bfinished\x12\x17\n" +
 	"\x06server\x18\xe2\t \x01(\tR\x06server\x12\x18\n" +
-	"\abusy_us\x18\xa8_ \x01(\x03R\x06busyUs\x129\n" +
+	"\abusy_us\x18\xa8_ \x01(\x03R\x06busyUs\x12\x1a\n" +
+	"\bleast_us\x18\x90g \x01(\x03R\aleastUs\x129\n" +
 	"\bsearched\x18\xa08 \x01(\v2\x1c.sluice.wire.ParticipantMarkR\bsearched\x12$\n" +
 	"\rlost_promises\x18\xa18 \x01(\x04R\flostPromises\x12\x17\n" +
 	"\x06probed\x18\xaa\v \x01(\bR\x06probed\"b\n" +
@@ -13329,7 +13644,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x05mixed\x18\xac\x02 \x01(\bR\x05mixed\x12\x11\n" +
 	"\x03url\x18\x98C \x01(\x06R\x03url\x12\x1f\n" +
 	"\bshown_id\x18\x84R \x01(\x06H\x00R\ashownId\x88\x01\x01B\v\n" +
-	"\t_shown_id\"\xf4\x02\n" +
+	"\t_shown_id\"\xc7\x03\n" +
 	"\x0eHeartbeatBatch\x12\x16\n" +
 	"\x06leases\x18\x01 \x03(\x04R\x06leases\x12\x1b\n" +
 	"\tclocks_us\x18\x02 \x03(\x03R\bclocksUs\x12\x16\n" +
@@ -13340,13 +13655,20 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x04sick\x18\xfe\b \x01(\bR\x04sick\x12%\n" +
 	"\x0eno_relay_lease\x18\x8e\a \x01(\bR\fnoRelayLease\x122\n" +
 	"\x06errors\x18\xa6\t \x03(\v2\x19.sluice.wire.ServiceErrorR\x06errors\x12*\n" +
-	"\x10silent_databases\x18\xaa\v \x03(\tR\x0fsilentDatabasesJ\x06\b\x90\b\x10\x91\b\"L\n" +
+	"\x10silent_databases\x18\xaa\v \x03(\tR\x0fsilentDatabases\x12&\n" +
+	"\x0efull_databases\x18\xa0j \x03(\tR\rfullDatabases\x12)\n" +
+	"\x05trips\x18\xe8k \x01(\v2\x12.sluice.wire.TripsR\x05tripsJ\x06\b\x90\b\x10\x91\b\"0\n" +
+	"\x05Trips\x12'\n" +
+	"\x05trips\x18\x01 \x03(\v2\x11.sluice.wire.TripR\x05trips\";\n" +
+	"\x04Trip\x12\x1a\n" +
+	"\bdatabase\x18\x01 \x01(\tR\bdatabase\x12\x17\n" +
+	"\amean_us\x18\x02 \x01(\x03R\x06meanUs\"L\n" +
 	"\x06Offers\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12*\n" +
 	"\x06offers\x18\x02 \x03(\v2\x12.sluice.wire.OfferR\x06offers\"7\n" +
 	"\x05Offer\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x14\n" +
-	"\x05slots\x18\x02 \x01(\rR\x05slots\"\xed\x01\n" +
+	"\x05slots\x18\x02 \x01(\rR\x05slots\"\x97\x02\n" +
 	"\aForward\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x06R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x06R\x02to\x12\x16\n" +
@@ -13356,7 +13678,8 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"invocation\x12\x1a\n" +
 	"\bcontract\x18\x05 \x01(\x06R\bcontract\x12(\n" +
 	"\x10deadline_wall_ms\x18\x06 \x01(\x03R\x0edeadlineWallMs\x12)\n" +
-	"\x06answer\x18\a \x01(\v2\x11.sluice.v1.ReturnR\x06answer\"\\\n" +
+	"\x06answer\x18\a \x01(\v2\x11.sluice.v1.ReturnR\x06answer\x12(\n" +
+	"\x0fadded_arguments\x18\xbci \x03(\x06R\x0eaddedArguments\"\\\n" +
 	"\x06Ticket\x12+\n" +
 	"\x06report\x18\x01 \x01(\v2\x13.sluice.wire.ReportR\x06report\x12%\n" +
 	"\x04send\x18\x02 \x01(\v2\x11.sluice.wire.SendR\x04send\"5\n" +
@@ -13425,7 +13748,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x06record\x18\x11 \x01(\tR\x06record\x12!\n" +
 	"\x03ops\x18\x12 \x03(\v2\x0f.sluice.wire.OpR\x03opsB\x0f\n" +
 	"\r_renewed_holdB\x14\n" +
-	"\x12_version_at_commit\"\xde\x11\n" +
+	"\x12_version_at_commit\"\xfa\x11\n" +
 	"\x05Links\x12+\n" +
 	"\x04lost\x18\x92\t \x01(\v2\x16.sluice.wire.ConfirmedR\x04lost\x123\n" +
 	"\breceipts\x18\xbc7 \x03(\v2\x16.sluice.wire.ConfirmedR\breceipts\x12\x1d\n" +
@@ -13496,7 +13819,8 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\n" +
 	"hold_phase\x18\xfd\a \x01(\rR\tholdPhase\x12)\n" +
 	"\x10patient_until_us\x18\xfe\a \x01(\x03R\x0epatientUntilUs\x12\x1b\n" +
-	"\badmitted\x18\xff\a \x01(\bR\badmitted\x12%\n" +
+	"\badmitted\x18\xff\a \x01(\bR\badmitted\x12\x1a\n" +
+	"\brate_key\x18\xc3\f \x01(\x06R\arateKey\x12%\n" +
 	"\x0eclock_error_ms\x18\x80\b \x01(\x03R\fclockErrorMs\x12&\n" +
 	"\x0fhold_over_in_us\x18\x81\b \x01(\x03R\fholdOverInUs\x12&\n" +
 	"\x0fhold_ends_in_ms\x18\xc1\f \x01(\x03R\fholdEndsInMs\".\n" +
@@ -13685,7 +14009,7 @@ func file_internal_transport_wire_log_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_transport_wire_log_proto_enumTypes = make([]protoimpl.EnumInfo, 11)
-var file_internal_transport_wire_log_proto_msgTypes = make([]protoimpl.MessageInfo, 111)
+var file_internal_transport_wire_log_proto_msgTypes = make([]protoimpl.MessageInfo, 114)
 var file_internal_transport_wire_log_proto_goTypes = []any{
 	(KeyForm)(0),                        // 0: sluice.wire.KeyForm
 	(Base_State)(0),                     // 1: sluice.wire.Base.State
@@ -13738,396 +14062,403 @@ var file_internal_transport_wire_log_proto_goTypes = []any{
 	(*Held)(nil),                        // 48: sluice.wire.Held
 	(*Stale)(nil),                       // 49: sluice.wire.Stale
 	(*Changing)(nil),                    // 50: sluice.wire.Changing
-	(*Refusal)(nil),                     // 51: sluice.wire.Refusal
-	(*GiveWay)(nil),                     // 52: sluice.wire.GiveWay
-	(*KeepAlive)(nil),                   // 53: sluice.wire.KeepAlive
-	(*Abort)(nil),                       // 54: sluice.wire.Abort
-	(*WorkflowLimits)(nil),              // 55: sluice.wire.WorkflowLimits
-	(*Submit)(nil),                      // 56: sluice.wire.Submit
-	(*Signal)(nil),                      // 57: sluice.wire.Signal
-	(*Excuse)(nil),                      // 58: sluice.wire.Excuse
-	(*PauseWithReads)(nil),              // 59: sluice.wire.PauseWithReads
-	(*BuriedRead)(nil),                  // 60: sluice.wire.BuriedRead
-	(*Take)(nil),                        // 61: sluice.wire.Take
-	(*Decider)(nil),                     // 62: sluice.wire.Decider
-	(*Intents)(nil),                     // 63: sluice.wire.Intents
-	(*ParticipantMark)(nil),             // 64: sluice.wire.ParticipantMark
-	(*Intent)(nil),                      // 65: sluice.wire.Intent
-	(*StoppedIntent)(nil),               // 66: sluice.wire.StoppedIntent
-	(*Verdicts)(nil),                    // 67: sluice.wire.Verdicts
-	(*Steps)(nil),                       // 68: sluice.wire.Steps
-	(*Step)(nil),                        // 69: sluice.wire.Step
-	(*TableNames)(nil),                  // 70: sluice.wire.TableNames
-	(*Verdict)(nil),                     // 71: sluice.wire.Verdict
-	(*Row)(nil),                         // 72: sluice.wire.Row
-	(*Join)(nil),                        // 73: sluice.wire.Join
-	(*Configure)(nil),                   // 74: sluice.wire.Configure
-	(*EarlierSchema)(nil),               // 75: sluice.wire.EarlierSchema
-	(*EarlierRequests)(nil),             // 76: sluice.wire.EarlierRequests
-	(*EarlierOutcomeMemory)(nil),        // 77: sluice.wire.EarlierOutcomeMemory
-	(*Configuration)(nil),               // 78: sluice.wire.Configuration
-	(*Callers)(nil),                     // 79: sluice.wire.Callers
-	(*TokenOwner)(nil),                  // 80: sluice.wire.TokenOwner
-	(*Original)(nil),                    // 81: sluice.wire.Original
-	(*Declare)(nil),                     // 82: sluice.wire.Declare
-	(*DroppedTool)(nil),                 // 83: sluice.wire.DroppedTool
-	(*EarlierLifetime)(nil),             // 84: sluice.wire.EarlierLifetime
-	(*LoweredLifetime)(nil),             // 85: sluice.wire.LoweredLifetime
-	(*Leave)(nil),                       // 86: sluice.wire.Leave
-	(*Identity)(nil),                    // 87: sluice.wire.Identity
-	(*Settings)(nil),                    // 88: sluice.wire.Settings
-	(*OutcomeExtension)(nil),            // 89: sluice.wire.OutcomeExtension
-	(*EmbeddedCollection)(nil),          // 90: sluice.wire.EmbeddedCollection
-	(*Route)(nil),                       // 91: sluice.wire.Route
-	(*ServiceLimits)(nil),               // 92: sluice.wire.ServiceLimits
-	(*HeartbeatBatch)(nil),              // 93: sluice.wire.HeartbeatBatch
-	(*Offers)(nil),                      // 94: sluice.wire.Offers
-	(*Offer)(nil),                       // 95: sluice.wire.Offer
-	(*Forward)(nil),                     // 96: sluice.wire.Forward
-	(*Ticket)(nil),                      // 97: sluice.wire.Ticket
-	(*Grant)(nil),                       // 98: sluice.wire.Grant
-	(*Payload)(nil),                     // 99: sluice.wire.Payload
-	(*Effect)(nil),                      // 100: sluice.wire.Effect
-	(*Links)(nil),                       // 101: sluice.wire.Links
-	(*Write)(nil),                       // 102: sluice.wire.Write
-	(*Reference)(nil),                   // 103: sluice.wire.Reference
-	(*Job)(nil),                         // 104: sluice.wire.Job
-	(*Assigned)(nil),                    // 105: sluice.wire.Assigned
-	(*Send)(nil),                        // 106: sluice.wire.Send
-	(*AskPermit)(nil),                   // 107: sluice.wire.AskPermit
-	(*ShutoutNews)(nil),                 // 108: sluice.wire.ShutoutNews
-	(*Throttled)(nil),                   // 109: sluice.wire.Throttled
-	(*Permit)(nil),                      // 110: sluice.wire.Permit
-	(*Report)(nil),                      // 111: sluice.wire.Report
-	(*Postponement)(nil),                // 112: sluice.wire.Postponement
-	(*Failing)(nil),                     // 113: sluice.wire.Failing
-	(*Result)(nil),                      // 114: sluice.wire.Result
-	(*Receipt)(nil),                     // 115: sluice.wire.Receipt
-	(*Digest)(nil),                      // 116: sluice.wire.Digest
-	(*ServiceError)(nil),                // 117: sluice.wire.ServiceError
-	(*OwedTo)(nil),                      // 118: sluice.wire.OwedTo
-	(*Wake)(nil),                        // 119: sluice.wire.Wake
-	nil,                                 // 120: sluice.wire.Command.TimeoutsMsEntry
-	nil,                                 // 121: sluice.wire.Command.LifetimesMsEntry
-	(*api.GetSubmissionRequest)(nil),    // 122: sluice.v1.GetSubmissionRequest
-	(*api.SteerRequest)(nil),            // 123: sluice.v1.SteerRequest
-	(*api.RecordSteps)(nil),             // 124: sluice.v1.RecordSteps
-	(*api.Release)(nil),                 // 125: sluice.v1.Release
-	(*Tick)(nil),                        // 126: sluice.wire.Tick
-	(*api.ResolveRequest)(nil),          // 127: sluice.v1.ResolveRequest
-	(*api.ApprovalDecision)(nil),        // 128: sluice.v1.ApprovalDecision
-	(*Confirmed)(nil),                   // 129: sluice.wire.Confirmed
-	(*Lacking)(nil),                     // 130: sluice.wire.Lacking
-	(*Replicated)(nil),                  // 131: sluice.wire.Replicated
-	(*Identified)(nil),                  // 132: sluice.wire.Identified
-	(*Reached)(nil),                     // 133: sluice.wire.Reached
-	(*Replay)(nil),                      // 134: sluice.wire.Replay
-	(*PromiseList)(nil),                 // 135: sluice.wire.PromiseList
-	(*api.GetOutcomeRequest)(nil),       // 136: sluice.v1.GetOutcomeRequest
-	(*api.GetStatusRequest)(nil),        // 137: sluice.v1.GetStatusRequest
-	(*api.GetActivityRequest)(nil),      // 138: sluice.v1.GetActivityRequest
-	(*api.ListLeasesRequest)(nil),       // 139: sluice.v1.ListLeasesRequest
-	(*api.ListWorkflowsRequest)(nil),    // 140: sluice.v1.ListWorkflowsRequest
-	(*api.ListParkedRequest)(nil),       // 141: sluice.v1.ListParkedRequest
-	(*api.ListSubmissionsRequest)(nil),  // 142: sluice.v1.ListSubmissionsRequest
-	(*api.ListSchedulesRequest)(nil),    // 143: sluice.v1.ListSchedulesRequest
-	(*api.ListResolutionsRequest)(nil),  // 144: sluice.v1.ListResolutionsRequest
-	(*api.GetConfigurationRequest)(nil), // 145: sluice.v1.GetConfigurationRequest
-	(*api.ListApprovalsRequest)(nil),    // 146: sluice.v1.ListApprovalsRequest
-	(*Audit)(nil),                       // 147: sluice.wire.Audit
-	(*api.Error)(nil),                   // 148: sluice.v1.Error
-	(*api.Outcome)(nil),                 // 149: sluice.v1.Outcome
-	(*api.Status)(nil),                  // 150: sluice.v1.Status
-	(*api.HotResource)(nil),             // 151: sluice.v1.HotResource
-	(*api.ListLeasesResponse)(nil),      // 152: sluice.v1.ListLeasesResponse
-	(*api.ListWorkflowsResponse)(nil),   // 153: sluice.v1.ListWorkflowsResponse
-	(*AuditReply)(nil),                  // 154: sluice.wire.AuditReply
-	(*Timeline)(nil),                    // 155: sluice.wire.Timeline
-	(*Reach)(nil),                       // 156: sluice.wire.Reach
-	(*ReplayReply)(nil),                 // 157: sluice.wire.ReplayReply
-	(*api.Submission)(nil),              // 158: sluice.v1.Submission
-	(*api.ListSchedulesResponse)(nil),   // 159: sluice.v1.ListSchedulesResponse
-	(*DueSchedules)(nil),                // 160: sluice.wire.DueSchedules
-	(*Skip)(nil),                        // 161: sluice.wire.Skip
-	(*api.Assignment)(nil),              // 162: sluice.v1.Assignment
-	(*api.ListResolutionsResponse)(nil), // 163: sluice.v1.ListResolutionsResponse
-	(*api.ListApprovalsResponse)(nil),   // 164: sluice.v1.ListApprovalsResponse
-	(*api.Owed)(nil),                    // 165: sluice.v1.Owed
-	(*Floor)(nil),                       // 166: sluice.wire.Floor
-	(*api.Preview)(nil),                 // 167: sluice.v1.Preview
-	(Reservation)(0),                    // 168: sluice.wire.Reservation
-	(*api.SubmitRequest)(nil),           // 169: sluice.v1.SubmitRequest
-	(*api.Take)(nil),                    // 170: sluice.v1.Take
-	(*LostPromises)(nil),                // 171: sluice.wire.LostPromises
-	(*Pass)(nil),                        // 172: sluice.wire.Pass
-	(Readiness)(0),                      // 173: sluice.wire.Readiness
-	(*api.ConfigureRequest)(nil),        // 174: sluice.v1.ConfigureRequest
-	(*api.Revision)(nil),                // 175: sluice.v1.Revision
-	(*api.Declaration)(nil),             // 176: sluice.v1.Declaration
-	(*api.Schedule)(nil),                // 177: sluice.v1.Schedule
-	(*api.Invocation)(nil),              // 178: sluice.v1.Invocation
-	(*api.Return)(nil),                  // 179: sluice.v1.Return
-	(*Preparation)(nil),                 // 180: sluice.wire.Preparation
+	(*Letter)(nil),                      // 51: sluice.wire.Letter
+	(*Refusal)(nil),                     // 52: sluice.wire.Refusal
+	(*GiveWay)(nil),                     // 53: sluice.wire.GiveWay
+	(*KeepAlive)(nil),                   // 54: sluice.wire.KeepAlive
+	(*Abort)(nil),                       // 55: sluice.wire.Abort
+	(*WorkflowLimits)(nil),              // 56: sluice.wire.WorkflowLimits
+	(*Submit)(nil),                      // 57: sluice.wire.Submit
+	(*Signal)(nil),                      // 58: sluice.wire.Signal
+	(*Excuse)(nil),                      // 59: sluice.wire.Excuse
+	(*PauseWithReads)(nil),              // 60: sluice.wire.PauseWithReads
+	(*BuriedRead)(nil),                  // 61: sluice.wire.BuriedRead
+	(*Take)(nil),                        // 62: sluice.wire.Take
+	(*Decider)(nil),                     // 63: sluice.wire.Decider
+	(*Intents)(nil),                     // 64: sluice.wire.Intents
+	(*ParticipantMark)(nil),             // 65: sluice.wire.ParticipantMark
+	(*Intent)(nil),                      // 66: sluice.wire.Intent
+	(*StoppedIntent)(nil),               // 67: sluice.wire.StoppedIntent
+	(*Verdicts)(nil),                    // 68: sluice.wire.Verdicts
+	(*Steps)(nil),                       // 69: sluice.wire.Steps
+	(*Step)(nil),                        // 70: sluice.wire.Step
+	(*TableNames)(nil),                  // 71: sluice.wire.TableNames
+	(*Verdict)(nil),                     // 72: sluice.wire.Verdict
+	(*Row)(nil),                         // 73: sluice.wire.Row
+	(*Join)(nil),                        // 74: sluice.wire.Join
+	(*Configure)(nil),                   // 75: sluice.wire.Configure
+	(*EarlierSchema)(nil),               // 76: sluice.wire.EarlierSchema
+	(*EarlierRequests)(nil),             // 77: sluice.wire.EarlierRequests
+	(*EarlierOutcomeMemory)(nil),        // 78: sluice.wire.EarlierOutcomeMemory
+	(*Configuration)(nil),               // 79: sluice.wire.Configuration
+	(*Callers)(nil),                     // 80: sluice.wire.Callers
+	(*TokenOwner)(nil),                  // 81: sluice.wire.TokenOwner
+	(*Original)(nil),                    // 82: sluice.wire.Original
+	(*Declare)(nil),                     // 83: sluice.wire.Declare
+	(*DroppedTool)(nil),                 // 84: sluice.wire.DroppedTool
+	(*EarlierLifetime)(nil),             // 85: sluice.wire.EarlierLifetime
+	(*LoweredLifetime)(nil),             // 86: sluice.wire.LoweredLifetime
+	(*Leave)(nil),                       // 87: sluice.wire.Leave
+	(*Identity)(nil),                    // 88: sluice.wire.Identity
+	(*Settings)(nil),                    // 89: sluice.wire.Settings
+	(*OutcomeExtension)(nil),            // 90: sluice.wire.OutcomeExtension
+	(*EmbeddedCollection)(nil),          // 91: sluice.wire.EmbeddedCollection
+	(*Route)(nil),                       // 92: sluice.wire.Route
+	(*ServiceLimits)(nil),               // 93: sluice.wire.ServiceLimits
+	(*HeartbeatBatch)(nil),              // 94: sluice.wire.HeartbeatBatch
+	(*Trips)(nil),                       // 95: sluice.wire.Trips
+	(*Trip)(nil),                        // 96: sluice.wire.Trip
+	(*Offers)(nil),                      // 97: sluice.wire.Offers
+	(*Offer)(nil),                       // 98: sluice.wire.Offer
+	(*Forward)(nil),                     // 99: sluice.wire.Forward
+	(*Ticket)(nil),                      // 100: sluice.wire.Ticket
+	(*Grant)(nil),                       // 101: sluice.wire.Grant
+	(*Payload)(nil),                     // 102: sluice.wire.Payload
+	(*Effect)(nil),                      // 103: sluice.wire.Effect
+	(*Links)(nil),                       // 104: sluice.wire.Links
+	(*Write)(nil),                       // 105: sluice.wire.Write
+	(*Reference)(nil),                   // 106: sluice.wire.Reference
+	(*Job)(nil),                         // 107: sluice.wire.Job
+	(*Assigned)(nil),                    // 108: sluice.wire.Assigned
+	(*Send)(nil),                        // 109: sluice.wire.Send
+	(*AskPermit)(nil),                   // 110: sluice.wire.AskPermit
+	(*ShutoutNews)(nil),                 // 111: sluice.wire.ShutoutNews
+	(*Throttled)(nil),                   // 112: sluice.wire.Throttled
+	(*Permit)(nil),                      // 113: sluice.wire.Permit
+	(*Report)(nil),                      // 114: sluice.wire.Report
+	(*Postponement)(nil),                // 115: sluice.wire.Postponement
+	(*Failing)(nil),                     // 116: sluice.wire.Failing
+	(*Result)(nil),                      // 117: sluice.wire.Result
+	(*Receipt)(nil),                     // 118: sluice.wire.Receipt
+	(*Digest)(nil),                      // 119: sluice.wire.Digest
+	(*ServiceError)(nil),                // 120: sluice.wire.ServiceError
+	(*OwedTo)(nil),                      // 121: sluice.wire.OwedTo
+	(*Wake)(nil),                        // 122: sluice.wire.Wake
+	nil,                                 // 123: sluice.wire.Command.TimeoutsMsEntry
+	nil,                                 // 124: sluice.wire.Command.LifetimesMsEntry
+	(*api.GetSubmissionRequest)(nil),    // 125: sluice.v1.GetSubmissionRequest
+	(*api.SteerRequest)(nil),            // 126: sluice.v1.SteerRequest
+	(*api.RecordSteps)(nil),             // 127: sluice.v1.RecordSteps
+	(*api.Release)(nil),                 // 128: sluice.v1.Release
+	(*Tick)(nil),                        // 129: sluice.wire.Tick
+	(*api.ResolveRequest)(nil),          // 130: sluice.v1.ResolveRequest
+	(*api.ApprovalDecision)(nil),        // 131: sluice.v1.ApprovalDecision
+	(*Confirmed)(nil),                   // 132: sluice.wire.Confirmed
+	(*Lacking)(nil),                     // 133: sluice.wire.Lacking
+	(*Replicated)(nil),                  // 134: sluice.wire.Replicated
+	(*Identified)(nil),                  // 135: sluice.wire.Identified
+	(*Reached)(nil),                     // 136: sluice.wire.Reached
+	(*Replay)(nil),                      // 137: sluice.wire.Replay
+	(*PromiseList)(nil),                 // 138: sluice.wire.PromiseList
+	(*api.GetOutcomeRequest)(nil),       // 139: sluice.v1.GetOutcomeRequest
+	(*api.GetStatusRequest)(nil),        // 140: sluice.v1.GetStatusRequest
+	(*api.GetActivityRequest)(nil),      // 141: sluice.v1.GetActivityRequest
+	(*api.ListLeasesRequest)(nil),       // 142: sluice.v1.ListLeasesRequest
+	(*api.ListWorkflowsRequest)(nil),    // 143: sluice.v1.ListWorkflowsRequest
+	(*api.ListParkedRequest)(nil),       // 144: sluice.v1.ListParkedRequest
+	(*api.ListSubmissionsRequest)(nil),  // 145: sluice.v1.ListSubmissionsRequest
+	(*api.ListSchedulesRequest)(nil),    // 146: sluice.v1.ListSchedulesRequest
+	(*api.ListResolutionsRequest)(nil),  // 147: sluice.v1.ListResolutionsRequest
+	(*api.GetConfigurationRequest)(nil), // 148: sluice.v1.GetConfigurationRequest
+	(*api.ListApprovalsRequest)(nil),    // 149: sluice.v1.ListApprovalsRequest
+	(*Audit)(nil),                       // 150: sluice.wire.Audit
+	(*api.Error)(nil),                   // 151: sluice.v1.Error
+	(*api.Outcome)(nil),                 // 152: sluice.v1.Outcome
+	(*api.Status)(nil),                  // 153: sluice.v1.Status
+	(*api.HotResource)(nil),             // 154: sluice.v1.HotResource
+	(*api.ListLeasesResponse)(nil),      // 155: sluice.v1.ListLeasesResponse
+	(*api.ListWorkflowsResponse)(nil),   // 156: sluice.v1.ListWorkflowsResponse
+	(*AuditReply)(nil),                  // 157: sluice.wire.AuditReply
+	(*Timeline)(nil),                    // 158: sluice.wire.Timeline
+	(*Reach)(nil),                       // 159: sluice.wire.Reach
+	(*ReplayReply)(nil),                 // 160: sluice.wire.ReplayReply
+	(*api.Submission)(nil),              // 161: sluice.v1.Submission
+	(*api.ListSchedulesResponse)(nil),   // 162: sluice.v1.ListSchedulesResponse
+	(*DueSchedules)(nil),                // 163: sluice.wire.DueSchedules
+	(*Skip)(nil),                        // 164: sluice.wire.Skip
+	(*api.Assignment)(nil),              // 165: sluice.v1.Assignment
+	(*api.ListResolutionsResponse)(nil), // 166: sluice.v1.ListResolutionsResponse
+	(*api.ListApprovalsResponse)(nil),   // 167: sluice.v1.ListApprovalsResponse
+	(*api.Owed)(nil),                    // 168: sluice.v1.Owed
+	(*Floor)(nil),                       // 169: sluice.wire.Floor
+	(*api.Preview)(nil),                 // 170: sluice.v1.Preview
+	(Reservation)(0),                    // 171: sluice.wire.Reservation
+	(*api.SubmitRequest)(nil),           // 172: sluice.v1.SubmitRequest
+	(*api.Take)(nil),                    // 173: sluice.v1.Take
+	(*LostPromises)(nil),                // 174: sluice.wire.LostPromises
+	(*Pass)(nil),                        // 175: sluice.wire.Pass
+	(Readiness)(0),                      // 176: sluice.wire.Readiness
+	(*api.ConfigureRequest)(nil),        // 177: sluice.v1.ConfigureRequest
+	(*api.Revision)(nil),                // 178: sluice.v1.Revision
+	(*api.Declaration)(nil),             // 179: sluice.v1.Declaration
+	(*api.Schedule)(nil),                // 180: sluice.v1.Schedule
+	(*api.Invocation)(nil),              // 181: sluice.v1.Invocation
+	(*api.Return)(nil),                  // 182: sluice.v1.Return
+	(*Preparation)(nil),                 // 183: sluice.wire.Preparation
 }
 var file_internal_transport_wire_log_proto_depIdxs = []int32{
 	12,  // 0: sluice.wire.Entry.batches:type_name -> sluice.wire.Batch
 	13,  // 1: sluice.wire.Batch.commands:type_name -> sluice.wire.Command
 	26,  // 2: sluice.wire.Command.attempt:type_name -> sluice.wire.Attempt
 	17,  // 3: sluice.wire.Command.lookup:type_name -> sluice.wire.Lookup
-	120, // 4: sluice.wire.Command.timeouts_ms:type_name -> sluice.wire.Command.TimeoutsMsEntry
-	121, // 5: sluice.wire.Command.lifetimes_ms:type_name -> sluice.wire.Command.LifetimesMsEntry
+	123, // 4: sluice.wire.Command.timeouts_ms:type_name -> sluice.wire.Command.TimeoutsMsEntry
+	124, // 5: sluice.wire.Command.lifetimes_ms:type_name -> sluice.wire.Command.LifetimesMsEntry
 	27,  // 6: sluice.wire.Command.begin:type_name -> sluice.wire.Begin
 	30,  // 7: sluice.wire.Command.read:type_name -> sluice.wire.Read
 	34,  // 8: sluice.wire.Command.opaque_read:type_name -> sluice.wire.OpaqueRead
 	36,  // 9: sluice.wire.Command.log_call:type_name -> sluice.wire.LogCall
 	39,  // 10: sluice.wire.Command.undo:type_name -> sluice.wire.Undo
 	40,  // 11: sluice.wire.Command.seal:type_name -> sluice.wire.Seal
-	53,  // 12: sluice.wire.Command.keep_alive:type_name -> sluice.wire.KeepAlive
-	54,  // 13: sluice.wire.Command.abort:type_name -> sluice.wire.Abort
-	52,  // 14: sluice.wire.Command.give_way:type_name -> sluice.wire.GiveWay
-	56,  // 15: sluice.wire.Command.submit:type_name -> sluice.wire.Submit
-	122, // 16: sluice.wire.Command.watch:type_name -> sluice.v1.GetSubmissionRequest
-	123, // 17: sluice.wire.Command.steer:type_name -> sluice.v1.SteerRequest
-	57,  // 18: sluice.wire.Command.signal:type_name -> sluice.wire.Signal
-	61,  // 19: sluice.wire.Command.take:type_name -> sluice.wire.Take
-	124, // 20: sluice.wire.Command.record_steps:type_name -> sluice.v1.RecordSteps
+	54,  // 12: sluice.wire.Command.keep_alive:type_name -> sluice.wire.KeepAlive
+	55,  // 13: sluice.wire.Command.abort:type_name -> sluice.wire.Abort
+	53,  // 14: sluice.wire.Command.give_way:type_name -> sluice.wire.GiveWay
+	57,  // 15: sluice.wire.Command.submit:type_name -> sluice.wire.Submit
+	125, // 16: sluice.wire.Command.watch:type_name -> sluice.v1.GetSubmissionRequest
+	126, // 17: sluice.wire.Command.steer:type_name -> sluice.v1.SteerRequest
+	58,  // 18: sluice.wire.Command.signal:type_name -> sluice.wire.Signal
+	62,  // 19: sluice.wire.Command.take:type_name -> sluice.wire.Take
+	127, // 20: sluice.wire.Command.record_steps:type_name -> sluice.v1.RecordSteps
 	32,  // 21: sluice.wire.Command.gathered_steps:type_name -> sluice.wire.GatheredSteps
-	125, // 22: sluice.wire.Command.release:type_name -> sluice.v1.Release
-	59,  // 23: sluice.wire.Command.pause_with_reads:type_name -> sluice.wire.PauseWithReads
-	58,  // 24: sluice.wire.Command.excuse:type_name -> sluice.wire.Excuse
-	61,  // 25: sluice.wire.Command.unanswered_take:type_name -> sluice.wire.Take
-	126, // 26: sluice.wire.Command.tick:type_name -> sluice.wire.Tick
-	119, // 27: sluice.wire.Command.wake:type_name -> sluice.wire.Wake
-	73,  // 28: sluice.wire.Command.join:type_name -> sluice.wire.Join
-	74,  // 29: sluice.wire.Command.configure:type_name -> sluice.wire.Configure
-	82,  // 30: sluice.wire.Command.declare:type_name -> sluice.wire.Declare
-	96,  // 31: sluice.wire.Command.forward:type_name -> sluice.wire.Forward
-	93,  // 32: sluice.wire.Command.heartbeat_batch:type_name -> sluice.wire.HeartbeatBatch
-	98,  // 33: sluice.wire.Command.grant:type_name -> sluice.wire.Grant
-	106, // 34: sluice.wire.Command.send:type_name -> sluice.wire.Send
-	107, // 35: sluice.wire.Command.ask_permit:type_name -> sluice.wire.AskPermit
-	111, // 36: sluice.wire.Command.report:type_name -> sluice.wire.Report
-	127, // 37: sluice.wire.Command.resolve:type_name -> sluice.v1.ResolveRequest
+	128, // 22: sluice.wire.Command.release:type_name -> sluice.v1.Release
+	60,  // 23: sluice.wire.Command.pause_with_reads:type_name -> sluice.wire.PauseWithReads
+	59,  // 24: sluice.wire.Command.excuse:type_name -> sluice.wire.Excuse
+	62,  // 25: sluice.wire.Command.unanswered_take:type_name -> sluice.wire.Take
+	129, // 26: sluice.wire.Command.tick:type_name -> sluice.wire.Tick
+	122, // 27: sluice.wire.Command.wake:type_name -> sluice.wire.Wake
+	74,  // 28: sluice.wire.Command.join:type_name -> sluice.wire.Join
+	75,  // 29: sluice.wire.Command.configure:type_name -> sluice.wire.Configure
+	83,  // 30: sluice.wire.Command.declare:type_name -> sluice.wire.Declare
+	99,  // 31: sluice.wire.Command.forward:type_name -> sluice.wire.Forward
+	94,  // 32: sluice.wire.Command.heartbeat_batch:type_name -> sluice.wire.HeartbeatBatch
+	101, // 33: sluice.wire.Command.grant:type_name -> sluice.wire.Grant
+	109, // 34: sluice.wire.Command.send:type_name -> sluice.wire.Send
+	110, // 35: sluice.wire.Command.ask_permit:type_name -> sluice.wire.AskPermit
+	114, // 36: sluice.wire.Command.report:type_name -> sluice.wire.Report
+	130, // 37: sluice.wire.Command.resolve:type_name -> sluice.v1.ResolveRequest
 	14,  // 38: sluice.wire.Command.query:type_name -> sluice.wire.Query
-	86,  // 39: sluice.wire.Command.leave:type_name -> sluice.wire.Leave
-	51,  // 40: sluice.wire.Command.refusal:type_name -> sluice.wire.Refusal
-	128, // 41: sluice.wire.Command.approval_decision:type_name -> sluice.v1.ApprovalDecision
-	67,  // 42: sluice.wire.Command.verdicts:type_name -> sluice.wire.Verdicts
-	129, // 43: sluice.wire.Command.confirmed:type_name -> sluice.wire.Confirmed
-	130, // 44: sluice.wire.Command.lacking:type_name -> sluice.wire.Lacking
-	131, // 45: sluice.wire.Command.replicated:type_name -> sluice.wire.Replicated
-	132, // 46: sluice.wire.Command.identified:type_name -> sluice.wire.Identified
-	133, // 47: sluice.wire.Command.reached:type_name -> sluice.wire.Reached
-	134, // 48: sluice.wire.Command.replay:type_name -> sluice.wire.Replay
+	87,  // 39: sluice.wire.Command.leave:type_name -> sluice.wire.Leave
+	52,  // 40: sluice.wire.Command.refusal:type_name -> sluice.wire.Refusal
+	131, // 41: sluice.wire.Command.approval_decision:type_name -> sluice.v1.ApprovalDecision
+	68,  // 42: sluice.wire.Command.verdicts:type_name -> sluice.wire.Verdicts
+	132, // 43: sluice.wire.Command.confirmed:type_name -> sluice.wire.Confirmed
+	133, // 44: sluice.wire.Command.lacking:type_name -> sluice.wire.Lacking
+	134, // 45: sluice.wire.Command.replicated:type_name -> sluice.wire.Replicated
+	135, // 46: sluice.wire.Command.identified:type_name -> sluice.wire.Identified
+	136, // 47: sluice.wire.Command.reached:type_name -> sluice.wire.Reached
+	137, // 48: sluice.wire.Command.replay:type_name -> sluice.wire.Replay
 	25,  // 49: sluice.wire.Command.chunks:type_name -> sluice.wire.Chunks
 	18,  // 50: sluice.wire.Command.add_home:type_name -> sluice.wire.Home
-	79,  // 51: sluice.wire.Command.callers:type_name -> sluice.wire.Callers
+	80,  // 51: sluice.wire.Command.callers:type_name -> sluice.wire.Callers
 	19,  // 52: sluice.wire.Command.pause_returns:type_name -> sluice.wire.Pause
 	26,  // 53: sluice.wire.Query.unless_decided:type_name -> sluice.wire.Attempt
 	17,  // 54: sluice.wire.Query.lookup:type_name -> sluice.wire.Lookup
 	24,  // 55: sluice.wire.Query.pull:type_name -> sluice.wire.Pull
-	26,  // 56: sluice.wire.Query.peek:type_name -> sluice.wire.Attempt
-	29,  // 57: sluice.wire.Query.probe:type_name -> sluice.wire.Probe
-	46,  // 58: sluice.wire.Query.search:type_name -> sluice.wire.Search
-	34,  // 59: sluice.wire.Query.quiet:type_name -> sluice.wire.OpaqueRead
-	105, // 60: sluice.wire.Query.assigned:type_name -> sluice.wire.Assigned
-	118, // 61: sluice.wire.Query.owed_to:type_name -> sluice.wire.OwedTo
-	135, // 62: sluice.wire.Query.promises:type_name -> sluice.wire.PromiseList
-	136, // 63: sluice.wire.Query.outcome:type_name -> sluice.v1.GetOutcomeRequest
-	137, // 64: sluice.wire.Query.status:type_name -> sluice.v1.GetStatusRequest
-	138, // 65: sluice.wire.Query.waited_for:type_name -> sluice.v1.GetActivityRequest
-	139, // 66: sluice.wire.Query.leases:type_name -> sluice.v1.ListLeasesRequest
-	140, // 67: sluice.wire.Query.workflows:type_name -> sluice.v1.ListWorkflowsRequest
-	141, // 68: sluice.wire.Query.parked:type_name -> sluice.v1.ListParkedRequest
-	142, // 69: sluice.wire.Query.submissions:type_name -> sluice.v1.ListSubmissionsRequest
-	143, // 70: sluice.wire.Query.schedules:type_name -> sluice.v1.ListSchedulesRequest
-	144, // 71: sluice.wire.Query.resolutions:type_name -> sluice.v1.ListResolutionsRequest
-	145, // 72: sluice.wire.Query.configuration:type_name -> sluice.v1.GetConfigurationRequest
-	146, // 73: sluice.wire.Query.approvals:type_name -> sluice.v1.ListApprovalsRequest
-	147, // 74: sluice.wire.Query.audit:type_name -> sluice.wire.Audit
-	42,  // 75: sluice.wire.Query.answers:type_name -> sluice.wire.Answers
-	16,  // 76: sluice.wire.Query.has_reached:type_name -> sluice.wire.Mark
-	135, // 77: sluice.wire.Reply.ended_promises:type_name -> sluice.wire.PromiseList
-	148, // 78: sluice.wire.Reply.error:type_name -> sluice.v1.Error
-	149, // 79: sluice.wire.Reply.outcome:type_name -> sluice.v1.Outcome
-	28,  // 80: sluice.wire.Reply.bases:type_name -> sluice.wire.Base
-	38,  // 81: sluice.wire.Reply.pending_calls:type_name -> sluice.wire.PendingCall
-	104, // 82: sluice.wire.Reply.jobs:type_name -> sluice.wire.Job
-	49,  // 83: sluice.wire.Reply.stale:type_name -> sluice.wire.Stale
-	99,  // 84: sluice.wire.Reply.failed_read:type_name -> sluice.wire.Payload
-	60,  // 85: sluice.wire.Reply.buried_reads:type_name -> sluice.wire.BuriedRead
-	43,  // 86: sluice.wire.Reply.standing:type_name -> sluice.wire.Standing
-	87,  // 87: sluice.wire.Reply.identity:type_name -> sluice.wire.Identity
-	78,  // 88: sluice.wire.Reply.configuration:type_name -> sluice.wire.Configuration
-	150, // 89: sluice.wire.Reply.status:type_name -> sluice.v1.Status
-	151, // 90: sluice.wire.Reply.waited_for:type_name -> sluice.v1.HotResource
-	152, // 91: sluice.wire.Reply.leases:type_name -> sluice.v1.ListLeasesResponse
-	153, // 92: sluice.wire.Reply.workflows:type_name -> sluice.v1.ListWorkflowsResponse
-	100, // 93: sluice.wire.Reply.parked:type_name -> sluice.wire.Effect
-	154, // 94: sluice.wire.Reply.audit:type_name -> sluice.wire.AuditReply
-	155, // 95: sluice.wire.Reply.timeline:type_name -> sluice.wire.Timeline
-	156, // 96: sluice.wire.Reply.last_statements:type_name -> sluice.wire.Reach
-	157, // 97: sluice.wire.Reply.replay:type_name -> sluice.wire.ReplayReply
-	66,  // 98: sluice.wire.Reply.stopped_intent:type_name -> sluice.wire.StoppedIntent
-	158, // 99: sluice.wire.Reply.submission:type_name -> sluice.v1.Submission
-	158, // 100: sluice.wire.Reply.submissions:type_name -> sluice.v1.Submission
-	159, // 101: sluice.wire.Reply.schedules:type_name -> sluice.v1.ListSchedulesResponse
-	160, // 102: sluice.wire.Reply.due_schedules:type_name -> sluice.wire.DueSchedules
-	161, // 103: sluice.wire.Reply.skip:type_name -> sluice.wire.Skip
-	162, // 104: sluice.wire.Reply.assignments:type_name -> sluice.v1.Assignment
-	163, // 105: sluice.wire.Reply.resolutions:type_name -> sluice.v1.ListResolutionsResponse
-	164, // 106: sluice.wire.Reply.approvals:type_name -> sluice.v1.ListApprovalsResponse
-	17,  // 107: sluice.wire.Reply.lookup:type_name -> sluice.wire.Lookup
-	21,  // 108: sluice.wire.Reply.placement:type_name -> sluice.wire.Placement
-	25,  // 109: sluice.wire.Reply.chunks:type_name -> sluice.wire.Chunks
-	22,  // 110: sluice.wire.Reply.received:type_name -> sluice.wire.Cursor
-	116, // 111: sluice.wire.Reply.digest:type_name -> sluice.wire.Digest
-	110, // 112: sluice.wire.Reply.permit:type_name -> sluice.wire.Permit
-	165, // 113: sluice.wire.Reply.owed:type_name -> sluice.v1.Owed
-	35,  // 114: sluice.wire.Reply.lanes:type_name -> sluice.wire.LaneState
-	166, // 115: sluice.wire.Reply.floors:type_name -> sluice.wire.Floor
-	20,  // 116: sluice.wire.Home.replicas:type_name -> sluice.wire.HomeReplica
-	18,  // 117: sluice.wire.Placement.homes:type_name -> sluice.wire.Home
-	23,  // 118: sluice.wire.Chunks.chunks:type_name -> sluice.wire.Chunk
-	22,  // 119: sluice.wire.Chunks.received:type_name -> sluice.wire.Cursor
-	22,  // 120: sluice.wire.Chunks.acknowledged:type_name -> sluice.wire.Cursor
-	1,   // 121: sluice.wire.Base.state:type_name -> sluice.wire.Base.State
-	28,  // 122: sluice.wire.Probe.bases:type_name -> sluice.wire.Base
-	28,  // 123: sluice.wire.Read.base:type_name -> sluice.wire.Base
-	28,  // 124: sluice.wire.Read.loaded:type_name -> sluice.wire.Base
-	31,  // 125: sluice.wire.Read.watch:type_name -> sluice.wire.Watch
-	33,  // 126: sluice.wire.Watch.answers:type_name -> sluice.wire.Watched
-	124, // 127: sluice.wire.GatheredSteps.records:type_name -> sluice.v1.RecordSteps
-	45,  // 128: sluice.wire.Watched.bounds:type_name -> sluice.wire.Access
-	46,  // 129: sluice.wire.Watched.search:type_name -> sluice.wire.Search
-	26,  // 130: sluice.wire.OpaqueRead.attempt:type_name -> sluice.wire.Attempt
-	26,  // 131: sluice.wire.OpaqueRead.caller:type_name -> sluice.wire.Attempt
-	64,  // 132: sluice.wire.LaneState.written:type_name -> sluice.wire.ParticipantMark
-	38,  // 133: sluice.wire.LogCall.pending_call:type_name -> sluice.wire.PendingCall
-	41,  // 134: sluice.wire.LogCall.beneath:type_name -> sluice.wire.Told
-	114, // 135: sluice.wire.PendingCall.result:type_name -> sluice.wire.Result
-	2,   // 136: sluice.wire.PendingCall.id_rule:type_name -> sluice.wire.PendingCall.IdRule
-	45,  // 137: sluice.wire.Seal.records:type_name -> sluice.wire.Access
-	34,  // 138: sluice.wire.Seal.opaque_reads:type_name -> sluice.wire.OpaqueRead
-	46,  // 139: sluice.wire.Seal.searches:type_name -> sluice.wire.Search
-	48,  // 140: sluice.wire.Seal.held:type_name -> sluice.wire.Held
-	56,  // 141: sluice.wire.Seal.submissions:type_name -> sluice.wire.Submit
-	148, // 142: sluice.wire.Seal.decline:type_name -> sluice.v1.Error
-	44,  // 143: sluice.wire.Seal.ask:type_name -> sluice.wire.Ask
-	62,  // 144: sluice.wire.Seal.decider:type_name -> sluice.wire.Decider
-	60,  // 145: sluice.wire.Seal.buried_reads:type_name -> sluice.wire.BuriedRead
-	41,  // 146: sluice.wire.Seal.told:type_name -> sluice.wire.Told
-	26,  // 147: sluice.wire.Seal.caller:type_name -> sluice.wire.Attempt
-	34,  // 148: sluice.wire.Seal.unread_writes:type_name -> sluice.wire.OpaqueRead
-	41,  // 149: sluice.wire.Answers.told:type_name -> sluice.wire.Told
-	167, // 150: sluice.wire.Ask.preview:type_name -> sluice.v1.Preview
-	28,  // 151: sluice.wire.Access.base:type_name -> sluice.wire.Base
-	47,  // 152: sluice.wire.Access.ops:type_name -> sluice.wire.Op
-	168, // 153: sluice.wire.Access.reservation:type_name -> sluice.wire.Reservation
-	3,   // 154: sluice.wire.Op.kind:type_name -> sluice.wire.Op.Kind
-	71,  // 155: sluice.wire.Stale.verdict:type_name -> sluice.wire.Verdict
-	50,  // 156: sluice.wire.Stale.changing:type_name -> sluice.wire.Changing
-	99,  // 157: sluice.wire.KeepAlive.failed_read:type_name -> sluice.wire.Payload
-	148, // 158: sluice.wire.Abort.reason:type_name -> sluice.v1.Error
-	99,  // 159: sluice.wire.Abort.failed_read:type_name -> sluice.wire.Payload
-	169, // 160: sluice.wire.Submit.request:type_name -> sluice.v1.SubmitRequest
-	17,  // 161: sluice.wire.Submit.lookup:type_name -> sluice.wire.Lookup
-	99,  // 162: sluice.wire.Excuse.failed_read:type_name -> sluice.wire.Payload
-	125, // 163: sluice.wire.PauseWithReads.release:type_name -> sluice.v1.Release
-	60,  // 164: sluice.wire.PauseWithReads.reads:type_name -> sluice.wire.BuriedRead
-	34,  // 165: sluice.wire.BuriedRead.opaque_read:type_name -> sluice.wire.OpaqueRead
-	114, // 166: sluice.wire.BuriedRead.result:type_name -> sluice.wire.Result
-	170, // 167: sluice.wire.Take.request:type_name -> sluice.v1.Take
-	4,   // 168: sluice.wire.Decider.kind:type_name -> sluice.wire.Decider.Kind
-	65,  // 169: sluice.wire.Intents.intents:type_name -> sluice.wire.Intent
-	64,  // 170: sluice.wire.Intents.awaited:type_name -> sluice.wire.ParticipantMark
-	171, // 171: sluice.wire.Intents.lost_promises:type_name -> sluice.wire.LostPromises
-	166, // 172: sluice.wire.Intents.floors:type_name -> sluice.wire.Floor
-	172, // 173: sluice.wire.Intent.pass:type_name -> sluice.wire.Pass
-	71,  // 174: sluice.wire.Verdicts.verdicts:type_name -> sluice.wire.Verdict
-	64,  // 175: sluice.wire.Verdicts.finished:type_name -> sluice.wire.ParticipantMark
-	64,  // 176: sluice.wire.Verdicts.searched:type_name -> sluice.wire.ParticipantMark
-	69,  // 177: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
-	0,   // 178: sluice.wire.Steps.key_form:type_name -> sluice.wire.KeyForm
-	47,  // 179: sluice.wire.Step.op:type_name -> sluice.wire.Op
-	168, // 180: sluice.wire.Step.reservation:type_name -> sluice.wire.Reservation
-	114, // 181: sluice.wire.Step.result:type_name -> sluice.wire.Result
-	5,   // 182: sluice.wire.Verdict.kind:type_name -> sluice.wire.Verdict.Kind
-	72,  // 183: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
-	173, // 184: sluice.wire.Verdict.readiness:type_name -> sluice.wire.Readiness
-	88,  // 185: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
-	87,  // 186: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
-	174, // 187: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
-	88,  // 188: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
-	75,  // 189: sluice.wire.Configure.earlier_schemas:type_name -> sluice.wire.EarlierSchema
-	85,  // 190: sluice.wire.Configure.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
-	83,  // 191: sluice.wire.Configure.dropped_tools:type_name -> sluice.wire.DroppedTool
-	76,  // 192: sluice.wire.EarlierSchema.requests:type_name -> sluice.wire.EarlierRequests
-	91,  // 193: sluice.wire.Configuration.routes:type_name -> sluice.wire.Route
-	175, // 194: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
-	84,  // 195: sluice.wire.Configuration.earlier_lifetimes:type_name -> sluice.wire.EarlierLifetime
-	85,  // 196: sluice.wire.Configuration.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
-	83,  // 197: sluice.wire.Configuration.dropped_tools:type_name -> sluice.wire.DroppedTool
-	75,  // 198: sluice.wire.Configuration.earlier_schemas:type_name -> sluice.wire.EarlierSchema
-	77,  // 199: sluice.wire.Configuration.earlier_outcome_memories:type_name -> sluice.wire.EarlierOutcomeMemory
-	176, // 200: sluice.wire.Configuration.declarations:type_name -> sluice.v1.Declaration
-	79,  // 201: sluice.wire.Configuration.callers:type_name -> sluice.wire.Callers
-	81,  // 202: sluice.wire.Configuration.original:type_name -> sluice.wire.Original
-	80,  // 203: sluice.wire.Callers.owners:type_name -> sluice.wire.TokenOwner
-	176, // 204: sluice.wire.Declare.declarations:type_name -> sluice.v1.Declaration
-	88,  // 205: sluice.wire.Declare.settings:type_name -> sluice.wire.Settings
-	83,  // 206: sluice.wire.Declare.dropped_tools:type_name -> sluice.wire.DroppedTool
-	83,  // 207: sluice.wire.Declare.newly_ordered:type_name -> sluice.wire.DroppedTool
-	92,  // 208: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
-	91,  // 209: sluice.wire.Settings.routes:type_name -> sluice.wire.Route
-	90,  // 210: sluice.wire.Settings.embedded:type_name -> sluice.wire.EmbeddedCollection
-	55,  // 211: sluice.wire.Settings.workflows:type_name -> sluice.wire.WorkflowLimits
-	177, // 212: sluice.wire.Settings.schedules:type_name -> sluice.v1.Schedule
-	89,  // 213: sluice.wire.Settings.outcome_extensions:type_name -> sluice.wire.OutcomeExtension
-	94,  // 214: sluice.wire.HeartbeatBatch.offers:type_name -> sluice.wire.Offers
-	116, // 215: sluice.wire.HeartbeatBatch.digest:type_name -> sluice.wire.Digest
-	117, // 216: sluice.wire.HeartbeatBatch.errors:type_name -> sluice.wire.ServiceError
-	95,  // 217: sluice.wire.Offers.offers:type_name -> sluice.wire.Offer
-	178, // 218: sluice.wire.Forward.invocation:type_name -> sluice.v1.Invocation
-	179, // 219: sluice.wire.Forward.answer:type_name -> sluice.v1.Return
-	111, // 220: sluice.wire.Ticket.report:type_name -> sluice.wire.Report
-	106, // 221: sluice.wire.Ticket.send:type_name -> sluice.wire.Send
-	6,   // 222: sluice.wire.Payload.strings:type_name -> sluice.wire.Payload.Strings
-	0,   // 223: sluice.wire.Payload.key_form:type_name -> sluice.wire.KeyForm
-	180, // 224: sluice.wire.Effect.preparation:type_name -> sluice.wire.Preparation
-	102, // 225: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
-	103, // 226: sluice.wire.Effect.references:type_name -> sluice.wire.Reference
-	114, // 227: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
-	113, // 228: sluice.wire.Effect.failing:type_name -> sluice.wire.Failing
-	101, // 229: sluice.wire.Effect.links:type_name -> sluice.wire.Links
-	47,  // 230: sluice.wire.Effect.ops:type_name -> sluice.wire.Op
-	129, // 231: sluice.wire.Links.lost:type_name -> sluice.wire.Confirmed
-	129, // 232: sluice.wire.Links.receipts:type_name -> sluice.wire.Confirmed
-	38,  // 233: sluice.wire.Links.hold:type_name -> sluice.wire.PendingCall
-	7,   // 234: sluice.wire.Links.followers_in_run:type_name -> sluice.wire.Links.Followers
-	100, // 235: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
-	63,  // 236: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
-	96,  // 237: sluice.wire.Job.forward:type_name -> sluice.wire.Forward
-	8,   // 238: sluice.wire.AskPermit.need:type_name -> sluice.wire.AskPermit.Need
-	109, // 239: sluice.wire.AskPermit.throttled:type_name -> sluice.wire.Throttled
-	108, // 240: sluice.wire.AskPermit.shutout:type_name -> sluice.wire.ShutoutNews
-	9,   // 241: sluice.wire.ShutoutNews.event:type_name -> sluice.wire.ShutoutNews.Event
-	114, // 242: sluice.wire.Report.result:type_name -> sluice.wire.Result
-	112, // 243: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
-	113, // 244: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
-	114, // 245: sluice.wire.Failing.doubt:type_name -> sluice.wire.Result
-	102, // 246: sluice.wire.Failing.stored:type_name -> sluice.wire.Write
-	10,  // 247: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
-	71,  // 248: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
-	70,  // 249: sluice.wire.Result.tables:type_name -> sluice.wire.TableNames
-	28,  // 250: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
-	34,  // 251: sluice.wire.Receipt.opaque_read:type_name -> sluice.wire.OpaqueRead
-	114, // 252: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
-	253, // [253:253] is the sub-list for method output_type
-	253, // [253:253] is the sub-list for method input_type
-	253, // [253:253] is the sub-list for extension type_name
-	253, // [253:253] is the sub-list for extension extendee
-	0,   // [0:253] is the sub-list for field type_name
+	51,  // 56: sluice.wire.Query.letter:type_name -> sluice.wire.Letter
+	26,  // 57: sluice.wire.Query.peek:type_name -> sluice.wire.Attempt
+	29,  // 58: sluice.wire.Query.probe:type_name -> sluice.wire.Probe
+	46,  // 59: sluice.wire.Query.search:type_name -> sluice.wire.Search
+	34,  // 60: sluice.wire.Query.quiet:type_name -> sluice.wire.OpaqueRead
+	108, // 61: sluice.wire.Query.assigned:type_name -> sluice.wire.Assigned
+	121, // 62: sluice.wire.Query.owed_to:type_name -> sluice.wire.OwedTo
+	138, // 63: sluice.wire.Query.promises:type_name -> sluice.wire.PromiseList
+	139, // 64: sluice.wire.Query.outcome:type_name -> sluice.v1.GetOutcomeRequest
+	140, // 65: sluice.wire.Query.status:type_name -> sluice.v1.GetStatusRequest
+	141, // 66: sluice.wire.Query.waited_for:type_name -> sluice.v1.GetActivityRequest
+	142, // 67: sluice.wire.Query.leases:type_name -> sluice.v1.ListLeasesRequest
+	143, // 68: sluice.wire.Query.workflows:type_name -> sluice.v1.ListWorkflowsRequest
+	144, // 69: sluice.wire.Query.parked:type_name -> sluice.v1.ListParkedRequest
+	145, // 70: sluice.wire.Query.submissions:type_name -> sluice.v1.ListSubmissionsRequest
+	146, // 71: sluice.wire.Query.schedules:type_name -> sluice.v1.ListSchedulesRequest
+	147, // 72: sluice.wire.Query.resolutions:type_name -> sluice.v1.ListResolutionsRequest
+	148, // 73: sluice.wire.Query.configuration:type_name -> sluice.v1.GetConfigurationRequest
+	149, // 74: sluice.wire.Query.approvals:type_name -> sluice.v1.ListApprovalsRequest
+	150, // 75: sluice.wire.Query.audit:type_name -> sluice.wire.Audit
+	42,  // 76: sluice.wire.Query.answers:type_name -> sluice.wire.Answers
+	16,  // 77: sluice.wire.Query.has_reached:type_name -> sluice.wire.Mark
+	138, // 78: sluice.wire.Reply.ended_promises:type_name -> sluice.wire.PromiseList
+	151, // 79: sluice.wire.Reply.error:type_name -> sluice.v1.Error
+	152, // 80: sluice.wire.Reply.outcome:type_name -> sluice.v1.Outcome
+	28,  // 81: sluice.wire.Reply.bases:type_name -> sluice.wire.Base
+	38,  // 82: sluice.wire.Reply.pending_calls:type_name -> sluice.wire.PendingCall
+	107, // 83: sluice.wire.Reply.jobs:type_name -> sluice.wire.Job
+	49,  // 84: sluice.wire.Reply.stale:type_name -> sluice.wire.Stale
+	102, // 85: sluice.wire.Reply.failed_read:type_name -> sluice.wire.Payload
+	61,  // 86: sluice.wire.Reply.buried_reads:type_name -> sluice.wire.BuriedRead
+	43,  // 87: sluice.wire.Reply.standing:type_name -> sluice.wire.Standing
+	88,  // 88: sluice.wire.Reply.identity:type_name -> sluice.wire.Identity
+	79,  // 89: sluice.wire.Reply.configuration:type_name -> sluice.wire.Configuration
+	153, // 90: sluice.wire.Reply.status:type_name -> sluice.v1.Status
+	154, // 91: sluice.wire.Reply.waited_for:type_name -> sluice.v1.HotResource
+	155, // 92: sluice.wire.Reply.leases:type_name -> sluice.v1.ListLeasesResponse
+	156, // 93: sluice.wire.Reply.workflows:type_name -> sluice.v1.ListWorkflowsResponse
+	103, // 94: sluice.wire.Reply.parked:type_name -> sluice.wire.Effect
+	157, // 95: sluice.wire.Reply.audit:type_name -> sluice.wire.AuditReply
+	158, // 96: sluice.wire.Reply.timeline:type_name -> sluice.wire.Timeline
+	159, // 97: sluice.wire.Reply.last_statements:type_name -> sluice.wire.Reach
+	160, // 98: sluice.wire.Reply.replay:type_name -> sluice.wire.ReplayReply
+	67,  // 99: sluice.wire.Reply.stopped_intent:type_name -> sluice.wire.StoppedIntent
+	161, // 100: sluice.wire.Reply.submission:type_name -> sluice.v1.Submission
+	161, // 101: sluice.wire.Reply.submissions:type_name -> sluice.v1.Submission
+	162, // 102: sluice.wire.Reply.schedules:type_name -> sluice.v1.ListSchedulesResponse
+	163, // 103: sluice.wire.Reply.due_schedules:type_name -> sluice.wire.DueSchedules
+	164, // 104: sluice.wire.Reply.skip:type_name -> sluice.wire.Skip
+	165, // 105: sluice.wire.Reply.assignments:type_name -> sluice.v1.Assignment
+	166, // 106: sluice.wire.Reply.resolutions:type_name -> sluice.v1.ListResolutionsResponse
+	167, // 107: sluice.wire.Reply.approvals:type_name -> sluice.v1.ListApprovalsResponse
+	17,  // 108: sluice.wire.Reply.lookup:type_name -> sluice.wire.Lookup
+	21,  // 109: sluice.wire.Reply.placement:type_name -> sluice.wire.Placement
+	25,  // 110: sluice.wire.Reply.chunks:type_name -> sluice.wire.Chunks
+	22,  // 111: sluice.wire.Reply.received:type_name -> sluice.wire.Cursor
+	119, // 112: sluice.wire.Reply.digest:type_name -> sluice.wire.Digest
+	113, // 113: sluice.wire.Reply.permit:type_name -> sluice.wire.Permit
+	168, // 114: sluice.wire.Reply.owed:type_name -> sluice.v1.Owed
+	35,  // 115: sluice.wire.Reply.lanes:type_name -> sluice.wire.LaneState
+	169, // 116: sluice.wire.Reply.floors:type_name -> sluice.wire.Floor
+	20,  // 117: sluice.wire.Home.replicas:type_name -> sluice.wire.HomeReplica
+	18,  // 118: sluice.wire.Placement.homes:type_name -> sluice.wire.Home
+	23,  // 119: sluice.wire.Chunks.chunks:type_name -> sluice.wire.Chunk
+	22,  // 120: sluice.wire.Chunks.received:type_name -> sluice.wire.Cursor
+	22,  // 121: sluice.wire.Chunks.acknowledged:type_name -> sluice.wire.Cursor
+	1,   // 122: sluice.wire.Base.state:type_name -> sluice.wire.Base.State
+	28,  // 123: sluice.wire.Probe.bases:type_name -> sluice.wire.Base
+	28,  // 124: sluice.wire.Read.base:type_name -> sluice.wire.Base
+	28,  // 125: sluice.wire.Read.loaded:type_name -> sluice.wire.Base
+	31,  // 126: sluice.wire.Read.watch:type_name -> sluice.wire.Watch
+	33,  // 127: sluice.wire.Watch.answers:type_name -> sluice.wire.Watched
+	127, // 128: sluice.wire.GatheredSteps.records:type_name -> sluice.v1.RecordSteps
+	45,  // 129: sluice.wire.Watched.bounds:type_name -> sluice.wire.Access
+	46,  // 130: sluice.wire.Watched.search:type_name -> sluice.wire.Search
+	26,  // 131: sluice.wire.OpaqueRead.attempt:type_name -> sluice.wire.Attempt
+	26,  // 132: sluice.wire.OpaqueRead.caller:type_name -> sluice.wire.Attempt
+	65,  // 133: sluice.wire.LaneState.written:type_name -> sluice.wire.ParticipantMark
+	38,  // 134: sluice.wire.LogCall.pending_call:type_name -> sluice.wire.PendingCall
+	41,  // 135: sluice.wire.LogCall.beneath:type_name -> sluice.wire.Told
+	117, // 136: sluice.wire.PendingCall.result:type_name -> sluice.wire.Result
+	2,   // 137: sluice.wire.PendingCall.id_rule:type_name -> sluice.wire.PendingCall.IdRule
+	45,  // 138: sluice.wire.Seal.records:type_name -> sluice.wire.Access
+	34,  // 139: sluice.wire.Seal.opaque_reads:type_name -> sluice.wire.OpaqueRead
+	46,  // 140: sluice.wire.Seal.searches:type_name -> sluice.wire.Search
+	48,  // 141: sluice.wire.Seal.held:type_name -> sluice.wire.Held
+	57,  // 142: sluice.wire.Seal.submissions:type_name -> sluice.wire.Submit
+	151, // 143: sluice.wire.Seal.decline:type_name -> sluice.v1.Error
+	44,  // 144: sluice.wire.Seal.ask:type_name -> sluice.wire.Ask
+	63,  // 145: sluice.wire.Seal.decider:type_name -> sluice.wire.Decider
+	61,  // 146: sluice.wire.Seal.buried_reads:type_name -> sluice.wire.BuriedRead
+	41,  // 147: sluice.wire.Seal.told:type_name -> sluice.wire.Told
+	26,  // 148: sluice.wire.Seal.caller:type_name -> sluice.wire.Attempt
+	34,  // 149: sluice.wire.Seal.unread_writes:type_name -> sluice.wire.OpaqueRead
+	41,  // 150: sluice.wire.Answers.told:type_name -> sluice.wire.Told
+	170, // 151: sluice.wire.Ask.preview:type_name -> sluice.v1.Preview
+	28,  // 152: sluice.wire.Access.base:type_name -> sluice.wire.Base
+	47,  // 153: sluice.wire.Access.ops:type_name -> sluice.wire.Op
+	171, // 154: sluice.wire.Access.reservation:type_name -> sluice.wire.Reservation
+	3,   // 155: sluice.wire.Op.kind:type_name -> sluice.wire.Op.Kind
+	72,  // 156: sluice.wire.Stale.verdict:type_name -> sluice.wire.Verdict
+	50,  // 157: sluice.wire.Stale.changing:type_name -> sluice.wire.Changing
+	28,  // 158: sluice.wire.Letter.values:type_name -> sluice.wire.Base
+	102, // 159: sluice.wire.KeepAlive.failed_read:type_name -> sluice.wire.Payload
+	151, // 160: sluice.wire.Abort.reason:type_name -> sluice.v1.Error
+	102, // 161: sluice.wire.Abort.failed_read:type_name -> sluice.wire.Payload
+	172, // 162: sluice.wire.Submit.request:type_name -> sluice.v1.SubmitRequest
+	17,  // 163: sluice.wire.Submit.lookup:type_name -> sluice.wire.Lookup
+	102, // 164: sluice.wire.Excuse.failed_read:type_name -> sluice.wire.Payload
+	128, // 165: sluice.wire.PauseWithReads.release:type_name -> sluice.v1.Release
+	61,  // 166: sluice.wire.PauseWithReads.reads:type_name -> sluice.wire.BuriedRead
+	34,  // 167: sluice.wire.BuriedRead.opaque_read:type_name -> sluice.wire.OpaqueRead
+	117, // 168: sluice.wire.BuriedRead.result:type_name -> sluice.wire.Result
+	173, // 169: sluice.wire.Take.request:type_name -> sluice.v1.Take
+	4,   // 170: sluice.wire.Decider.kind:type_name -> sluice.wire.Decider.Kind
+	66,  // 171: sluice.wire.Intents.intents:type_name -> sluice.wire.Intent
+	65,  // 172: sluice.wire.Intents.awaited:type_name -> sluice.wire.ParticipantMark
+	174, // 173: sluice.wire.Intents.lost_promises:type_name -> sluice.wire.LostPromises
+	169, // 174: sluice.wire.Intents.floors:type_name -> sluice.wire.Floor
+	175, // 175: sluice.wire.Intent.pass:type_name -> sluice.wire.Pass
+	72,  // 176: sluice.wire.Verdicts.verdicts:type_name -> sluice.wire.Verdict
+	65,  // 177: sluice.wire.Verdicts.finished:type_name -> sluice.wire.ParticipantMark
+	65,  // 178: sluice.wire.Verdicts.searched:type_name -> sluice.wire.ParticipantMark
+	70,  // 179: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
+	0,   // 180: sluice.wire.Steps.key_form:type_name -> sluice.wire.KeyForm
+	47,  // 181: sluice.wire.Step.op:type_name -> sluice.wire.Op
+	171, // 182: sluice.wire.Step.reservation:type_name -> sluice.wire.Reservation
+	117, // 183: sluice.wire.Step.result:type_name -> sluice.wire.Result
+	5,   // 184: sluice.wire.Verdict.kind:type_name -> sluice.wire.Verdict.Kind
+	73,  // 185: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
+	176, // 186: sluice.wire.Verdict.readiness:type_name -> sluice.wire.Readiness
+	89,  // 187: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
+	88,  // 188: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
+	177, // 189: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
+	89,  // 190: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
+	76,  // 191: sluice.wire.Configure.earlier_schemas:type_name -> sluice.wire.EarlierSchema
+	86,  // 192: sluice.wire.Configure.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
+	84,  // 193: sluice.wire.Configure.dropped_tools:type_name -> sluice.wire.DroppedTool
+	77,  // 194: sluice.wire.EarlierSchema.requests:type_name -> sluice.wire.EarlierRequests
+	92,  // 195: sluice.wire.Configuration.routes:type_name -> sluice.wire.Route
+	178, // 196: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
+	85,  // 197: sluice.wire.Configuration.earlier_lifetimes:type_name -> sluice.wire.EarlierLifetime
+	86,  // 198: sluice.wire.Configuration.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
+	84,  // 199: sluice.wire.Configuration.dropped_tools:type_name -> sluice.wire.DroppedTool
+	76,  // 200: sluice.wire.Configuration.earlier_schemas:type_name -> sluice.wire.EarlierSchema
+	78,  // 201: sluice.wire.Configuration.earlier_outcome_memories:type_name -> sluice.wire.EarlierOutcomeMemory
+	179, // 202: sluice.wire.Configuration.declarations:type_name -> sluice.v1.Declaration
+	80,  // 203: sluice.wire.Configuration.callers:type_name -> sluice.wire.Callers
+	82,  // 204: sluice.wire.Configuration.original:type_name -> sluice.wire.Original
+	81,  // 205: sluice.wire.Callers.owners:type_name -> sluice.wire.TokenOwner
+	179, // 206: sluice.wire.Declare.declarations:type_name -> sluice.v1.Declaration
+	89,  // 207: sluice.wire.Declare.settings:type_name -> sluice.wire.Settings
+	84,  // 208: sluice.wire.Declare.dropped_tools:type_name -> sluice.wire.DroppedTool
+	84,  // 209: sluice.wire.Declare.newly_ordered:type_name -> sluice.wire.DroppedTool
+	93,  // 210: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
+	92,  // 211: sluice.wire.Settings.routes:type_name -> sluice.wire.Route
+	91,  // 212: sluice.wire.Settings.embedded:type_name -> sluice.wire.EmbeddedCollection
+	56,  // 213: sluice.wire.Settings.workflows:type_name -> sluice.wire.WorkflowLimits
+	180, // 214: sluice.wire.Settings.schedules:type_name -> sluice.v1.Schedule
+	90,  // 215: sluice.wire.Settings.outcome_extensions:type_name -> sluice.wire.OutcomeExtension
+	97,  // 216: sluice.wire.HeartbeatBatch.offers:type_name -> sluice.wire.Offers
+	119, // 217: sluice.wire.HeartbeatBatch.digest:type_name -> sluice.wire.Digest
+	120, // 218: sluice.wire.HeartbeatBatch.errors:type_name -> sluice.wire.ServiceError
+	95,  // 219: sluice.wire.HeartbeatBatch.trips:type_name -> sluice.wire.Trips
+	96,  // 220: sluice.wire.Trips.trips:type_name -> sluice.wire.Trip
+	98,  // 221: sluice.wire.Offers.offers:type_name -> sluice.wire.Offer
+	181, // 222: sluice.wire.Forward.invocation:type_name -> sluice.v1.Invocation
+	182, // 223: sluice.wire.Forward.answer:type_name -> sluice.v1.Return
+	114, // 224: sluice.wire.Ticket.report:type_name -> sluice.wire.Report
+	109, // 225: sluice.wire.Ticket.send:type_name -> sluice.wire.Send
+	6,   // 226: sluice.wire.Payload.strings:type_name -> sluice.wire.Payload.Strings
+	0,   // 227: sluice.wire.Payload.key_form:type_name -> sluice.wire.KeyForm
+	183, // 228: sluice.wire.Effect.preparation:type_name -> sluice.wire.Preparation
+	105, // 229: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
+	106, // 230: sluice.wire.Effect.references:type_name -> sluice.wire.Reference
+	117, // 231: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
+	116, // 232: sluice.wire.Effect.failing:type_name -> sluice.wire.Failing
+	104, // 233: sluice.wire.Effect.links:type_name -> sluice.wire.Links
+	47,  // 234: sluice.wire.Effect.ops:type_name -> sluice.wire.Op
+	132, // 235: sluice.wire.Links.lost:type_name -> sluice.wire.Confirmed
+	132, // 236: sluice.wire.Links.receipts:type_name -> sluice.wire.Confirmed
+	38,  // 237: sluice.wire.Links.hold:type_name -> sluice.wire.PendingCall
+	7,   // 238: sluice.wire.Links.followers_in_run:type_name -> sluice.wire.Links.Followers
+	103, // 239: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
+	64,  // 240: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
+	99,  // 241: sluice.wire.Job.forward:type_name -> sluice.wire.Forward
+	8,   // 242: sluice.wire.AskPermit.need:type_name -> sluice.wire.AskPermit.Need
+	112, // 243: sluice.wire.AskPermit.throttled:type_name -> sluice.wire.Throttled
+	111, // 244: sluice.wire.AskPermit.shutout:type_name -> sluice.wire.ShutoutNews
+	9,   // 245: sluice.wire.ShutoutNews.event:type_name -> sluice.wire.ShutoutNews.Event
+	117, // 246: sluice.wire.Report.result:type_name -> sluice.wire.Result
+	115, // 247: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
+	116, // 248: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
+	117, // 249: sluice.wire.Failing.doubt:type_name -> sluice.wire.Result
+	105, // 250: sluice.wire.Failing.stored:type_name -> sluice.wire.Write
+	10,  // 251: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
+	72,  // 252: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
+	71,  // 253: sluice.wire.Result.tables:type_name -> sluice.wire.TableNames
+	28,  // 254: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
+	34,  // 255: sluice.wire.Receipt.opaque_read:type_name -> sluice.wire.OpaqueRead
+	117, // 256: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
+	257, // [257:257] is the sub-list for method output_type
+	257, // [257:257] is the sub-list for method input_type
+	257, // [257:257] is the sub-list for extension type_name
+	257, // [257:257] is the sub-list for extension extendee
+	0,   // [0:257] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_wire_log_proto_init() }
@@ -14195,6 +14526,7 @@ func file_internal_transport_wire_log_proto_init() {
 	}
 	file_internal_transport_wire_log_proto_msgTypes[3].OneofWrappers = []any{
 		(*Query_Pull)(nil),
+		(*Query_Letter)(nil),
 		(*Query_Peek)(nil),
 		(*Query_Probe)(nil),
 		(*Query_Search)(nil),
@@ -14229,18 +14561,18 @@ func file_internal_transport_wire_log_proto_init() {
 	file_internal_transport_wire_log_proto_msgTypes[27].OneofWrappers = []any{}
 	file_internal_transport_wire_log_proto_msgTypes[29].OneofWrappers = []any{}
 	file_internal_transport_wire_log_proto_msgTypes[36].OneofWrappers = []any{}
-	file_internal_transport_wire_log_proto_msgTypes[81].OneofWrappers = []any{}
-	file_internal_transport_wire_log_proto_msgTypes[89].OneofWrappers = []any{}
-	file_internal_transport_wire_log_proto_msgTypes[90].OneofWrappers = []any{}
-	file_internal_transport_wire_log_proto_msgTypes[100].OneofWrappers = []any{}
+	file_internal_transport_wire_log_proto_msgTypes[82].OneofWrappers = []any{}
+	file_internal_transport_wire_log_proto_msgTypes[92].OneofWrappers = []any{}
+	file_internal_transport_wire_log_proto_msgTypes[93].OneofWrappers = []any{}
 	file_internal_transport_wire_log_proto_msgTypes[103].OneofWrappers = []any{}
+	file_internal_transport_wire_log_proto_msgTypes[106].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_transport_wire_log_proto_rawDesc), len(file_internal_transport_wire_log_proto_rawDesc)),
 			NumEnums:      11,
-			NumMessages:   111,
+			NumMessages:   114,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

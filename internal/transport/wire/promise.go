@@ -49,6 +49,16 @@ func (s *Steps) KeptRoutes() (routes []string) {
 // Writes reports whether an accepted intent with this pass has made its run's writes. The pass may be nil.
 func (p *Pass) Writes() bool { return p.GetKind().Writes() }
 
+// LeavesEarlySteps reports whether the pass is the first of two applies. The pass may be nil.
+func (p *Pass) LeavesEarlySteps() bool {
+	return p.GetKind() == Pass_APPLY && p.LateFirst && !p.LateMade
+}
+
+// LeavesToOtherApply reports whether a step is not this pass's, since its promise has two applies. The pass may be nil.
+func (p *Pass) LeavesToOtherApply(r Reservation) bool {
+	return p.GetKind() == Pass_APPLY && p.LateFirst && p.LateMade == r.IsLate()
+}
+
 // Writes is Pass.Writes.
 func (k Pass_Kind) Writes() bool { return k == Pass_ORDINARY || k == Pass_APPLY }
 

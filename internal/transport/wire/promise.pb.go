@@ -79,14 +79,16 @@ func (Reservation) EnumDescriptor() ([]byte, []int) {
 	return file_internal_transport_wire_promise_proto_rawDescGZIP(), []int{0}
 }
 
-// Readiness is what a verdict says of a promise's prepared transactions.
+// Readiness is what a verdict says of promises, and of their prepared transactions.
 type Readiness int32
 
 const (
-	Readiness_NOT_SAID Readiness = 0
-	Readiness_READY    Readiness = 1 // with ACCEPTED: they exist
-	Readiness_NEEDED   Readiness = 2 // with BUSY: the step cannot be late. If there is none, no step can
-	Readiness_GONE     Readiness = 3 // with BUSY: one has been released or lost, and has not committed
+	Readiness_NOT_SAID   Readiness = 0
+	Readiness_READY      Readiness = 1 // with ACCEPTED: they exist
+	Readiness_NEEDED     Readiness = 2 // with BUSY: the step cannot be late. If there is none, no step can
+	Readiness_GONE       Readiness = 3 // with BUSY: one has been released or lost, and has not committed
+	Readiness_LATE_FIRST Readiness = 4 // with BUSY: they hold something that was read, so they must outlast the late writes
+	Readiness_HELD       Readiness = 5 // with BUSY: the step's answer depends on how the promises that have its row end
 )
 
 // Enum value maps for Readiness.
@@ -96,12 +98,16 @@ var (
 		1: "READY",
 		2: "NEEDED",
 		3: "GONE",
+		4: "LATE_FIRST",
+		5: "HELD",
 	}
 	Readiness_value = map[string]int32{
-		"NOT_SAID": 0,
-		"READY":    1,
-		"NEEDED":   2,
-		"GONE":     3,
+		"NOT_SAID":   0,
+		"READY":      1,
+		"NEEDED":     2,
+		"GONE":       3,
+		"LATE_FIRST": 4,
+		"HELD":       5,
 	}
 )
 
@@ -318,9 +324,12 @@ func (x *PromiseList) GetCalling() []uint64 {
 type Pass struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Kind          Pass_Kind              `protobuf:"varint,1,opt,name=kind,proto3,enum=sluice.wire.Pass_Kind" json:"kind,omitempty"`
-	Promise       uint64                 `protobuf:"varint,2,opt,name=promise,proto3" json:"promise,omitempty"`       // a position
-	Guarded       bool                   `protobuf:"varint,7200,opt,name=guarded,proto3" json:"guarded,omitempty"`    // as in Promise
-	Prepares      bool                   `protobuf:"varint,12600,opt,name=prepares,proto3" json:"prepares,omitempty"` // as in Decider
+	Promise       uint64                 `protobuf:"varint,2,opt,name=promise,proto3" json:"promise,omitempty"`                          // a position
+	Guarded       bool                   `protobuf:"varint,7200,opt,name=guarded,proto3" json:"guarded,omitempty"`                       // as in Promise
+	Prepares      bool                   `protobuf:"varint,12600,opt,name=prepares,proto3" json:"prepares,omitempty"`                    // as in Decider
+	LateFirst     bool                   `protobuf:"varint,13400,opt,name=late_first,json=lateFirst,proto3" json:"late_first,omitempty"` // as in Decider
+	LateMade      bool                   `protobuf:"varint,13401,opt,name=late_made,json=lateMade,proto3" json:"late_made,omitempty"`    // as in Promise
+	Commits       bool                   `protobuf:"varint,13600,opt,name=commits,proto3" json:"commits,omitempty"`                      // of a release: an operator has said that its writes are made
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -379,6 +388,27 @@ func (x *Pass) GetGuarded() bool {
 func (x *Pass) GetPrepares() bool {
 	if x != nil {
 		return x.Prepares
+	}
+	return false
+}
+
+func (x *Pass) GetLateFirst() bool {
+	if x != nil {
+		return x.LateFirst
+	}
+	return false
+}
+
+func (x *Pass) GetLateMade() bool {
+	if x != nil {
+		return x.LateMade
+	}
+	return false
+}
+
+func (x *Pass) GetCommits() bool {
+	if x != nil {
+		return x.Commits
 	}
 	return false
 }
@@ -526,12 +556,16 @@ const file_internal_transport_wire_promise_proto_rawDesc = "" +
 	"\bdatabase\x18\x01 \x01(\tR\bdatabase\x12\x10\n" +
 	"\x03ids\x18\x02 \x03(\x04R\x03ids\x12!\n" +
 	"\fended_before\x18\x03 \x01(\x04R\vendedBefore\x12\x19\n" +
-	"\acalling\x18\xc8e \x03(\x04R\acalling\"\xbf\x01\n" +
+	"\acalling\x18\xc8e \x03(\x04R\acalling\"\x98\x02\n" +
 	"\x04Pass\x12*\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x16.sluice.wire.Pass.KindR\x04kind\x12\x18\n" +
 	"\apromise\x18\x02 \x01(\x04R\apromise\x12\x19\n" +
 	"\aguarded\x18\xa08 \x01(\bR\aguarded\x12\x1b\n" +
-	"\bprepares\x18\xb8b \x01(\bR\bprepares\"9\n" +
+	"\bprepares\x18\xb8b \x01(\bR\bprepares\x12\x1e\n" +
+	"\n" +
+	"late_first\x18\xd8h \x01(\bR\tlateFirst\x12\x1c\n" +
+	"\tlate_made\x18\xd9h \x01(\bR\blateMade\x12\x19\n" +
+	"\acommits\x18\xa0j \x01(\bR\acommits\"9\n" +
 	"\x04Kind\x12\f\n" +
 	"\bORDINARY\x10\x00\x12\v\n" +
 	"\aPROMISE\x10\x01\x12\t\n" +
@@ -553,13 +587,16 @@ const file_internal_transport_wire_promise_proto_rawDesc = "" +
 	"\x06SHARED\x10\x01\x12\r\n" +
 	"\tEXCLUSIVE\x10\x02\x12\b\n" +
 	"\x04KEPT\x10\x03\x12\t\n" +
-	"\x05EARLY\x10\x04*:\n" +
+	"\x05EARLY\x10\x04*T\n" +
 	"\tReadiness\x12\f\n" +
 	"\bNOT_SAID\x10\x00\x12\t\n" +
 	"\x05READY\x10\x01\x12\n" +
 	"\n" +
 	"\x06NEEDED\x10\x02\x12\b\n" +
-	"\x04GONE\x10\x03B Z\x1esluice/internal/transport/wireb\x06proto3"
+	"\x04GONE\x10\x03\x12\x0e\n" +
+	"\n" +
+	"LATE_FIRST\x10\x04\x12\b\n" +
+	"\x04HELD\x10\x05B Z\x1esluice/internal/transport/wireb\x06proto3"
 
 var (
 	file_internal_transport_wire_promise_proto_rawDescOnce sync.Once

@@ -201,6 +201,48 @@ func (m *Pass) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Commits {
+		i--
+		if m.Commits {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xd2
+		i--
+		dAtA[i] = 0x80
+	}
+	if m.LateMade {
+		i--
+		if m.LateMade {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xc5
+		i--
+		dAtA[i] = 0xc8
+	}
+	if m.LateFirst {
+		i--
+		if m.LateFirst {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xc5
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.Prepares {
 		i--
 		if m.Prepares {
@@ -429,6 +471,15 @@ func (m *Pass) SizeVT() (n int) {
 		n += 4
 	}
 	if m.Prepares {
+		n += 4
+	}
+	if m.LateFirst {
+		n += 4
+	}
+	if m.LateMade {
+		n += 4
+	}
+	if m.Commits {
 		n += 4
 	}
 	n += len(m.unknownFields)
@@ -997,6 +1048,66 @@ func (m *Pass) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Prepares = bool(v != 0)
+		case 13400:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LateFirst", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LateFirst = bool(v != 0)
+		case 13401:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LateMade", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LateMade = bool(v != 0)
+		case 13600:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Commits", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Commits = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -144,6 +144,7 @@ type DueSchedule struct {
 	Revision      uint64                 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
 	FromMs        int64                  `protobuf:"varint,3,opt,name=from_ms,json=fromMs,proto3" json:"from_ms,omitempty"`               // the first tick that has come, or 0 if the schedule needs only its next one set
 	OffsetS       *int32                 `protobuf:"zigzag32,8001,opt,name=offset_s,json=offsetS,proto3,oneof" json:"offset_s,omitempty"` // ScheduleRow.next_offset_s
+	SinceMs       int64                  `protobuf:"varint,13000,opt,name=since_ms,json=sinceMs,proto3" json:"since_ms,omitempty"`        // without from_ms: the next tick is the first after this time of day. 0 stands for now
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -202,6 +203,13 @@ func (x *DueSchedule) GetFromMs() int64 {
 func (x *DueSchedule) GetOffsetS() int32 {
 	if x != nil && x.OffsetS != nil {
 		return *x.OffsetS
+	}
+	return 0
+}
+
+func (x *DueSchedule) GetSinceMs() int64 {
+	if x != nil {
+		return x.SinceMs
 	}
 	return 0
 }
@@ -398,6 +406,7 @@ type ScheduleRow struct {
 	Runs          uint64                 `protobuf:"varint,10,opt,name=runs,proto3" json:"runs,omitempty"`
 	Skipped       uint64                 `protobuf:"varint,11,opt,name=skipped,proto3" json:"skipped,omitempty"`
 	NextOffsetS   *int32                 `protobuf:"zigzag32,8001,opt,name=next_offset_s,json=nextOffsetS,proto3,oneof" json:"next_offset_s,omitempty"` // from level 5: how far east of UTC the zone is at next_ms, by the table of the gateway that set it
+	SinceMs       int64                  `protobuf:"varint,13000,opt,name=since_ms,json=sinceMs,proto3" json:"since_ms,omitempty"`                      // from level 6, while no tick is set: the time of day after which the first comes
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -516,6 +525,13 @@ func (x *ScheduleRow) GetNextOffsetS() int32 {
 	return 0
 }
 
+func (x *ScheduleRow) GetSinceMs() int64 {
+	if x != nil {
+		return x.SinceMs
+	}
+	return 0
+}
+
 // Span is consecutive ticks.
 type ScheduleRow_Span struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -589,12 +605,13 @@ const file_internal_transport_wire_schedule_proto_rawDesc = "" +
 	"\fDueSchedules\x12%\n" +
 	"\x03now\x18\x01 \x01(\v2\x13.sluice.wire.MomentR\x03now\x126\n" +
 	"\tschedules\x18\x02 \x03(\v2\x18.sluice.wire.DueScheduleR\tschedules\x12)\n" +
-	"\x10healthy_since_ms\x18\xdc= \x01(\x03R\x0ehealthySinceMs\"\x84\x01\n" +
+	"\x10healthy_since_ms\x18\xdc= \x01(\x03R\x0ehealthySinceMs\"\xa0\x01\n" +
 	"\vDueSchedule\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x17\n" +
 	"\afrom_ms\x18\x03 \x01(\x03R\x06fromMs\x12\x1f\n" +
-	"\boffset_s\x18\xc1> \x01(\x11H\x00R\aoffsetS\x88\x01\x01B\v\n" +
+	"\boffset_s\x18\xc1> \x01(\x11H\x00R\aoffsetS\x88\x01\x01\x12\x1a\n" +
+	"\bsince_ms\x18\xc8e \x01(\x03R\asinceMsB\v\n" +
 	"\t_offset_s\"\x85\x03\n" +
 	"\x04Tick\x12\x1a\n" +
 	"\bschedule\x18\x01 \x01(\tR\bschedule\x12\x1a\n" +
@@ -612,7 +629,7 @@ const file_internal_transport_wire_schedule_proto_rawDesc = "" +
 	"\x04Skip\x12\x1d\n" +
 	"\n" +
 	"skipped_ms\x18\x01 \x01(\x03R\tskippedMs\x12\x12\n" +
-	"\x04busy\x18\x02 \x01(\tR\x04busy\"\xd2\x03\n" +
+	"\x04busy\x18\x02 \x01(\tR\x04busy\"\xee\x03\n" +
 	"\vScheduleRow\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05times\x18\x02 \x01(\tR\x05times\x12\x1a\n" +
@@ -627,7 +644,8 @@ const file_internal_transport_wire_schedule_proto_rawDesc = "" +
 	"\x04runs\x18\n" +
 	" \x01(\x04R\x04runs\x12\x18\n" +
 	"\askipped\x18\v \x01(\x04R\askipped\x12(\n" +
-	"\rnext_offset_s\x18\xc1> \x01(\x11H\x00R\vnextOffsetS\x88\x01\x01\x1aS\n" +
+	"\rnext_offset_s\x18\xc1> \x01(\x11H\x00R\vnextOffsetS\x88\x01\x01\x12\x1a\n" +
+	"\bsince_ms\x18\xc8e \x01(\x03R\asinceMs\x1aS\n" +
 	"\x04Span\x12\x19\n" +
 	"\bfirst_ms\x18\x01 \x01(\x03R\afirstMs\x12\x17\n" +
 	"\alast_ms\x18\x02 \x01(\x03R\x06lastMs\x12\x17\n" +

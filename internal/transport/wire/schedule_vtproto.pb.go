@@ -158,6 +158,15 @@ func (m *DueSchedule) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SinceMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SinceMs))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xac
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.OffsetS != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint32(*m.OffsetS)<<1)^uint32((*m.OffsetS>>31))))
 		i--
@@ -436,6 +445,15 @@ func (m *ScheduleRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SinceMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SinceMs))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xac
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.NextOffsetS != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint32(*m.NextOffsetS)<<1)^uint32((*m.NextOffsetS>>31))))
 		i--
@@ -573,6 +591,9 @@ func (m *DueSchedule) SizeVT() (n int) {
 	}
 	if m.OffsetS != nil {
 		n += 3 + protohelpers.SizeOfZigzag(uint64(*m.OffsetS))
+	}
+	if m.SinceMs != 0 {
+		n += 3 + protohelpers.SizeOfVarint(uint64(m.SinceMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -713,6 +734,9 @@ func (m *ScheduleRow) SizeVT() (n int) {
 	}
 	if m.NextOffsetS != nil {
 		n += 3 + protohelpers.SizeOfZigzag(uint64(*m.NextOffsetS))
+	}
+	if m.SinceMs != 0 {
+		n += 3 + protohelpers.SizeOfVarint(uint64(m.SinceMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1067,6 +1091,25 @@ func (m *DueSchedule) UnmarshalVT(dAtA []byte) error {
 			}
 			v = int32((uint32(v) >> 1) ^ uint32(((v&1)<<31)>>31))
 			m.OffsetS = &v
+		case 13000:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SinceMs", wireType)
+			}
+			m.SinceMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SinceMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1911,6 +1954,25 @@ func (m *ScheduleRow) UnmarshalVT(dAtA []byte) error {
 			}
 			v = int32((uint32(v) >> 1) ^ uint32(((v&1)<<31)>>31))
 			m.NextOffsetS = &v
+		case 13000:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SinceMs", wireType)
+			}
+			m.SinceMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SinceMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

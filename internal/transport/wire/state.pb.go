@@ -77,7 +77,7 @@ func (x Turn_Phase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Turn_Phase.Descriptor instead.
 func (Turn_Phase) EnumDescriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{30, 0}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{31, 0}
 }
 
 type Promise_Stage int32
@@ -138,7 +138,7 @@ func (x Promise_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Promise_Stage.Descriptor instead.
 func (Promise_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{39, 0}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{40, 0}
 }
 
 type ClusterRow struct {
@@ -580,6 +580,7 @@ type OverflowRow struct {
 	Queue         string                 `protobuf:"bytes,1,opt,name=queue,proto3" json:"queue,omitempty"`
 	CalledUs      int64                  `protobuf:"varint,2,opt,name=called_us,json=calledUs,proto3" json:"called_us,omitempty"` // the end of the last turn that was given to a call
 	BusyUs        int64                  `protobuf:"varint,3,opt,name=busy_us,json=busyUs,proto3" json:"busy_us,omitempty"`       // when somebody was last seen to wait in the queue itself
+	Spare         int64                  `protobuf:"varint,4,opt,name=spare,proto3" json:"spare,omitempty"`                       // how many calls a second the cluster is thought to have room for, if the queue is unseen
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -631,6 +632,13 @@ func (x *OverflowRow) GetCalledUs() int64 {
 func (x *OverflowRow) GetBusyUs() int64 {
 	if x != nil {
 		return x.BusyUs
+	}
+	return 0
+}
+
+func (x *OverflowRow) GetSpare() int64 {
+	if x != nil {
+		return x.Spare
 	}
 	return 0
 }
@@ -2100,6 +2108,8 @@ type Window struct {
 	Running       int64                  `protobuf:"varint,6,opt,name=running,proto3" json:"running,omitempty"`                // at the last sample
 	Starts        int64                  `protobuf:"varint,7,opt,name=starts,proto3" json:"starts,omitempty"`                  // since then
 	Held          bool                   `protobuf:"varint,8,opt,name=held,proto3" json:"held,omitempty"`                      // likewise
+	Carried       int64                  `protobuf:"varint,9,opt,name=carried,proto3" json:"carried,omitempty"`                // the most that `working` has lately been
+	Overfull      bool                   `protobuf:"varint,10,opt,name=overfull,proto3" json:"overfull,omitempty"`             // the wait has been over the target since it was last calm
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2190,6 +2200,20 @@ func (x *Window) GetHeld() bool {
 	return false
 }
 
+func (x *Window) GetCarried() int64 {
+	if x != nil {
+		return x.Carried
+	}
+	return 0
+}
+
+func (x *Window) GetOverfull() bool {
+	if x != nil {
+		return x.Overfull
+	}
+	return false
+}
+
 // PaceRow has the windows: see submissions/start.go.
 type PaceRow struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2197,6 +2221,8 @@ type PaceRow struct {
 	Most          int64                  `protobuf:"varint,2,opt,name=most,proto3" json:"most,omitempty"`               // that may run until the next sweep
 	Swamped       []uint64               `protobuf:"fixed64,3,rep,packed,name=swamped,proto3" json:"swamped,omitempty"` // the gateways whose workers get one grant at a time until then
 	Lanes         []*LaneWindow          `protobuf:"bytes,4,rep,name=lanes,proto3" json:"lanes,omitempty"`
+	Seals         *SealWindow            `protobuf:"bytes,5,opt,name=seals,proto3" json:"seals,omitempty"`
+	Queued        bool                   `protobuf:"varint,6,opt,name=queued,proto3" json:"queued,omitempty"` // at the last sweep, the gateways or the log had a queue that a caller would notice
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2259,6 +2285,89 @@ func (x *PaceRow) GetLanes() []*LaneWindow {
 	return nil
 }
 
+func (x *PaceRow) GetSeals() *SealWindow {
+	if x != nil {
+		return x.Seals
+	}
+	return nil
+}
+
+func (x *PaceRow) GetQueued() bool {
+	if x != nil {
+		return x.Queued
+	}
+	return false
+}
+
+// SealWindow bounds the intents in all lanes: see txn/window/seals.go.
+type SealWindow struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Size          int64                  `protobuf:"varint,1,opt,name=size,proto3" json:"size,omitempty"`                              // 0 while it is open
+	PhaseUs       int64                  `protobuf:"varint,2,opt,name=phase_us,json=phaseUs,proto3" json:"phase_us,omitempty"`         // for how long the condition for the other phase has held
+	LagUs         int64                  `protobuf:"varint,3,opt,name=lag_us,json=lagUs,proto3" json:"lag_us,omitempty"`               // the least since the last sample
+	LastLagUs     int64                  `protobuf:"varint,4,opt,name=last_lag_us,json=lastLagUs,proto3" json:"last_lag_us,omitempty"` // and in the interval before that
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SealWindow) Reset() {
+	*x = SealWindow{}
+	mi := &file_internal_transport_wire_state_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SealWindow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SealWindow) ProtoMessage() {}
+
+func (x *SealWindow) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_wire_state_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SealWindow.ProtoReflect.Descriptor instead.
+func (*SealWindow) Descriptor() ([]byte, []int) {
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *SealWindow) GetSize() int64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *SealWindow) GetPhaseUs() int64 {
+	if x != nil {
+		return x.PhaseUs
+	}
+	return 0
+}
+
+func (x *SealWindow) GetLagUs() int64 {
+	if x != nil {
+		return x.LagUs
+	}
+	return 0
+}
+
+func (x *SealWindow) GetLastLagUs() int64 {
+	if x != nil {
+		return x.LastLagUs
+	}
+	return 0
+}
+
 type LaneWindow struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Service       string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
@@ -2271,7 +2380,7 @@ type LaneWindow struct {
 
 func (x *LaneWindow) Reset() {
 	*x = LaneWindow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[18]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2283,7 +2392,7 @@ func (x *LaneWindow) String() string {
 func (*LaneWindow) ProtoMessage() {}
 
 func (x *LaneWindow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[18]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2296,7 +2405,7 @@ func (x *LaneWindow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LaneWindow.ProtoReflect.Descriptor instead.
 func (*LaneWindow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{18}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LaneWindow) GetService() string {
@@ -2339,7 +2448,7 @@ type QueueingRow struct {
 
 func (x *QueueingRow) Reset() {
 	*x = QueueingRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[19]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2351,7 +2460,7 @@ func (x *QueueingRow) String() string {
 func (*QueueingRow) ProtoMessage() {}
 
 func (x *QueueingRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[19]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2364,7 +2473,7 @@ func (x *QueueingRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueueingRow.ProtoReflect.Descriptor instead.
 func (*QueueingRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{19}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *QueueingRow) GetGateway() uint64 {
@@ -2405,7 +2514,7 @@ type TraceRow struct {
 
 func (x *TraceRow) Reset() {
 	*x = TraceRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[20]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2417,7 +2526,7 @@ func (x *TraceRow) String() string {
 func (*TraceRow) ProtoMessage() {}
 
 func (x *TraceRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[20]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2430,7 +2539,7 @@ func (x *TraceRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TraceRow.ProtoReflect.Descriptor instead.
 func (*TraceRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{20}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *TraceRow) GetWorkflow() string {
@@ -2506,7 +2615,7 @@ type UndoneCall struct {
 
 func (x *UndoneCall) Reset() {
 	*x = UndoneCall{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[21]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2518,7 +2627,7 @@ func (x *UndoneCall) String() string {
 func (*UndoneCall) ProtoMessage() {}
 
 func (x *UndoneCall) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[21]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2531,7 +2640,7 @@ func (x *UndoneCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndoneCall.ProtoReflect.Descriptor instead.
 func (*UndoneCall) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{21}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *UndoneCall) GetEffect() uint64 {
@@ -2604,7 +2713,7 @@ type CoverRow struct {
 
 func (x *CoverRow) Reset() {
 	*x = CoverRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[22]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2616,7 +2725,7 @@ func (x *CoverRow) String() string {
 func (*CoverRow) ProtoMessage() {}
 
 func (x *CoverRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[22]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2629,7 +2738,7 @@ func (x *CoverRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoverRow.ProtoReflect.Descriptor instead.
 func (*CoverRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{22}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CoverRow) GetWorkflow() string {
@@ -2678,7 +2787,7 @@ type Cover struct {
 
 func (x *Cover) Reset() {
 	*x = Cover{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[23]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2690,7 +2799,7 @@ func (x *Cover) String() string {
 func (*Cover) ProtoMessage() {}
 
 func (x *Cover) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[23]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2703,7 +2812,7 @@ func (x *Cover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cover.ProtoReflect.Descriptor instead.
 func (*Cover) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{23}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Cover) GetResource() string {
@@ -2738,7 +2847,7 @@ type UndoCountRow struct {
 
 func (x *UndoCountRow) Reset() {
 	*x = UndoCountRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[24]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2750,7 +2859,7 @@ func (x *UndoCountRow) String() string {
 func (*UndoCountRow) ProtoMessage() {}
 
 func (x *UndoCountRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[24]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2763,7 +2872,7 @@ func (x *UndoCountRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndoCountRow.ProtoReflect.Descriptor instead.
 func (*UndoCountRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{24}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *UndoCountRow) GetCount() uint32 {
@@ -2792,7 +2901,7 @@ type BlobRow struct {
 
 func (x *BlobRow) Reset() {
 	*x = BlobRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[25]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2804,7 +2913,7 @@ func (x *BlobRow) String() string {
 func (*BlobRow) ProtoMessage() {}
 
 func (x *BlobRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[25]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2817,7 +2926,7 @@ func (x *BlobRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlobRow.ProtoReflect.Descriptor instead.
 func (*BlobRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{25}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *BlobRow) GetText() string {
@@ -2869,13 +2978,17 @@ type ClaimsRow struct {
 	UnnamedUntilUs      int64                  `protobuf:"varint,9600,opt,name=unnamed_until_us,json=unnamedUntilUs,proto3" json:"unnamed_until_us,omitempty"` // see txn/claims/unnamed_share.go
 	UnnamedLapses       uint32                 `protobuf:"varint,9601,opt,name=unnamed_lapses,json=unnamedLapses,proto3" json:"unnamed_lapses,omitempty"`
 	UnnamedRetries      uint32                 `protobuf:"varint,9602,opt,name=unnamed_retries,json=unnamedRetries,proto3" json:"unnamed_retries,omitempty"`
+	Ticket              uint64                 `protobuf:"varint,13300,opt,name=ticket,proto3" json:"ticket,omitempty"`                                 // of its latest repair, and
+	AfterTicket         uint64                 `protobuf:"varint,13301,opt,name=after_ticket,json=afterTicket,proto3" json:"after_ticket,omitempty"`    // of the one whose value that awaits: see txn/ticket.go
+	TicketsAhead        uint32                 `protobuf:"varint,13303,opt,name=tickets_ahead,json=ticketsAhead,proto3" json:"tickets_ahead,omitempty"` // the repairs that were ahead of it then
+	Misses              uint32                 `protobuf:"varint,13302,opt,name=misses,proto3" json:"misses,omitempty"`                                 // how often a verdict has returned it to a chain
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ClaimsRow) Reset() {
 	*x = ClaimsRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[26]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2887,7 +3000,7 @@ func (x *ClaimsRow) String() string {
 func (*ClaimsRow) ProtoMessage() {}
 
 func (x *ClaimsRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[26]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2900,7 +3013,7 @@ func (x *ClaimsRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimsRow.ProtoReflect.Descriptor instead.
 func (*ClaimsRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{26}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ClaimsRow) GetAttempt() uint64 {
@@ -3029,6 +3142,34 @@ func (x *ClaimsRow) GetUnnamedRetries() uint32 {
 	return 0
 }
 
+func (x *ClaimsRow) GetTicket() uint64 {
+	if x != nil {
+		return x.Ticket
+	}
+	return 0
+}
+
+func (x *ClaimsRow) GetAfterTicket() uint64 {
+	if x != nil {
+		return x.AfterTicket
+	}
+	return 0
+}
+
+func (x *ClaimsRow) GetTicketsAhead() uint32 {
+	if x != nil {
+		return x.TicketsAhead
+	}
+	return 0
+}
+
+func (x *ClaimsRow) GetMisses() uint32 {
+	if x != nil {
+		return x.Misses
+	}
+	return 0
+}
+
 // WideRestRow is a resource whose wide claims have lately held others up: see txn/claims/rest.go.
 type WideRestRow struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3042,7 +3183,7 @@ type WideRestRow struct {
 
 func (x *WideRestRow) Reset() {
 	*x = WideRestRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[27]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3054,7 +3195,7 @@ func (x *WideRestRow) String() string {
 func (*WideRestRow) ProtoMessage() {}
 
 func (x *WideRestRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[27]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3067,7 +3208,7 @@ func (x *WideRestRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WideRestRow.ProtoReflect.Descriptor instead.
 func (*WideRestRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{27}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *WideRestRow) GetResource() string {
@@ -3108,7 +3249,7 @@ type ReadQueueRow struct {
 
 func (x *ReadQueueRow) Reset() {
 	*x = ReadQueueRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[28]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3120,7 +3261,7 @@ func (x *ReadQueueRow) String() string {
 func (*ReadQueueRow) ProtoMessage() {}
 
 func (x *ReadQueueRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[28]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3133,7 +3274,7 @@ func (x *ReadQueueRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadQueueRow.ProtoReflect.Descriptor instead.
 func (*ReadQueueRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{28}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ReadQueueRow) GetReaders() uint32 {
@@ -3163,7 +3304,7 @@ type ApprovalRow struct {
 
 func (x *ApprovalRow) Reset() {
 	*x = ApprovalRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[29]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3175,7 +3316,7 @@ func (x *ApprovalRow) String() string {
 func (*ApprovalRow) ProtoMessage() {}
 
 func (x *ApprovalRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[29]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3188,7 +3329,7 @@ func (x *ApprovalRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApprovalRow.ProtoReflect.Descriptor instead.
 func (*ApprovalRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{29}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ApprovalRow) GetAttempt() uint64 {
@@ -3281,7 +3422,7 @@ type Turn struct {
 
 func (x *Turn) Reset() {
 	*x = Turn{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[30]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3293,7 +3434,7 @@ func (x *Turn) String() string {
 func (*Turn) ProtoMessage() {}
 
 func (x *Turn) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[30]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3306,7 +3447,7 @@ func (x *Turn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Turn.ProtoReflect.Descriptor instead.
 func (*Turn) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{30}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Turn) GetPhase() Turn_Phase {
@@ -3349,7 +3490,7 @@ type RestRow struct {
 
 func (x *RestRow) Reset() {
 	*x = RestRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[31]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3361,7 +3502,7 @@ func (x *RestRow) String() string {
 func (*RestRow) ProtoMessage() {}
 
 func (x *RestRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[31]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3374,7 +3515,7 @@ func (x *RestRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestRow.ProtoReflect.Descriptor instead.
 func (*RestRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{31}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *RestRow) GetResource() string {
@@ -3409,7 +3550,7 @@ type ExpiredRow struct {
 
 func (x *ExpiredRow) Reset() {
 	*x = ExpiredRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[32]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3421,7 +3562,7 @@ func (x *ExpiredRow) String() string {
 func (*ExpiredRow) ProtoMessage() {}
 
 func (x *ExpiredRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[32]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3434,7 +3575,7 @@ func (x *ExpiredRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpiredRow.ProtoReflect.Descriptor instead.
 func (*ExpiredRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{32}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ExpiredRow) GetWorkflow() string {
@@ -3464,7 +3605,7 @@ type ExpiredRequest struct {
 
 func (x *ExpiredRequest) Reset() {
 	*x = ExpiredRequest{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[33]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3476,7 +3617,7 @@ func (x *ExpiredRequest) String() string {
 func (*ExpiredRequest) ProtoMessage() {}
 
 func (x *ExpiredRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[33]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3489,7 +3630,7 @@ func (x *ExpiredRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpiredRequest.ProtoReflect.Descriptor instead.
 func (*ExpiredRequest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{33}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ExpiredRequest) GetDigest() string {
@@ -3540,7 +3681,7 @@ type Obstacle struct {
 
 func (x *Obstacle) Reset() {
 	*x = Obstacle{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[34]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3552,7 +3693,7 @@ func (x *Obstacle) String() string {
 func (*Obstacle) ProtoMessage() {}
 
 func (x *Obstacle) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[34]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3565,7 +3706,7 @@ func (x *Obstacle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Obstacle.ProtoReflect.Descriptor instead.
 func (*Obstacle) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{34}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Obstacle) GetRead() *Payload {
@@ -3608,7 +3749,7 @@ type DecisionsRow struct {
 
 func (x *DecisionsRow) Reset() {
 	*x = DecisionsRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[35]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3620,7 +3761,7 @@ func (x *DecisionsRow) String() string {
 func (*DecisionsRow) ProtoMessage() {}
 
 func (x *DecisionsRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[35]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3633,7 +3774,7 @@ func (x *DecisionsRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecisionsRow.ProtoReflect.Descriptor instead.
 func (*DecisionsRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{35}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *DecisionsRow) GetDecisions() []*api.ApprovalDecision {
@@ -3672,7 +3813,7 @@ type BalanceUseRow struct {
 
 func (x *BalanceUseRow) Reset() {
 	*x = BalanceUseRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[36]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3684,7 +3825,7 @@ func (x *BalanceUseRow) String() string {
 func (*BalanceUseRow) ProtoMessage() {}
 
 func (x *BalanceUseRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[36]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3697,7 +3838,7 @@ func (x *BalanceUseRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BalanceUseRow.ProtoReflect.Descriptor instead.
 func (*BalanceUseRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{36}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *BalanceUseRow) GetReadings() []*Reading {
@@ -3753,7 +3894,7 @@ type ContradictionsRow struct {
 
 func (x *ContradictionsRow) Reset() {
 	*x = ContradictionsRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[37]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3765,7 +3906,7 @@ func (x *ContradictionsRow) String() string {
 func (*ContradictionsRow) ProtoMessage() {}
 
 func (x *ContradictionsRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[37]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3778,7 +3919,7 @@ func (x *ContradictionsRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContradictionsRow.ProtoReflect.Descriptor instead.
 func (*ContradictionsRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{37}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ContradictionsRow) GetOtherWriters() []string {
@@ -3817,7 +3958,7 @@ type PendingIntent struct {
 
 func (x *PendingIntent) Reset() {
 	*x = PendingIntent{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[38]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3829,7 +3970,7 @@ func (x *PendingIntent) String() string {
 func (*PendingIntent) ProtoMessage() {}
 
 func (x *PendingIntent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[38]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3842,7 +3983,7 @@ func (x *PendingIntent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingIntent.ProtoReflect.Descriptor instead.
 func (*PendingIntent) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{38}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *PendingIntent) GetAttempt() uint64 {
@@ -3947,13 +4088,14 @@ type Promise struct {
 	Verdict       *Verdict               `protobuf:"bytes,6,opt,name=verdict,proto3" json:"verdict,omitempty"`                        // with which it ends once it is released
 	Guarded       bool                   `protobuf:"varint,7200,opt,name=guarded,proto3" json:"guarded,omitempty"`                    // the databases of its late writes list it in their guards
 	CalledUs      int64                  `protobuf:"varint,12600,opt,name=called_us,json=calledUs,proto3" json:"called_us,omitempty"` // from level 6: when its call entered the outbox
+	LateMade      bool                   `protobuf:"varint,13400,opt,name=late_made,json=lateMade,proto3" json:"late_made,omitempty"` // with Decider.late_first: the first of its two applies has been accepted
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Promise) Reset() {
 	*x = Promise{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[39]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3965,7 +4107,7 @@ func (x *Promise) String() string {
 func (*Promise) ProtoMessage() {}
 
 func (x *Promise) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[39]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3978,7 +4120,7 @@ func (x *Promise) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Promise.ProtoReflect.Descriptor instead.
 func (*Promise) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{39}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Promise) GetStage() Promise_Stage {
@@ -4037,6 +4179,13 @@ func (x *Promise) GetCalledUs() int64 {
 	return 0
 }
 
+func (x *Promise) GetLateMade() bool {
+	if x != nil {
+		return x.LateMade
+	}
+	return false
+}
+
 // PhaseRow is an attempt that has waited for promises, and that new ones wait for in turn: see txn/intents/phases.go.
 type PhaseRow struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -4051,7 +4200,7 @@ type PhaseRow struct {
 
 func (x *PhaseRow) Reset() {
 	*x = PhaseRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[40]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4063,7 +4212,7 @@ func (x *PhaseRow) String() string {
 func (*PhaseRow) ProtoMessage() {}
 
 func (x *PhaseRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[40]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4076,7 +4225,7 @@ func (x *PhaseRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PhaseRow.ProtoReflect.Descriptor instead.
 func (*PhaseRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{40}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *PhaseRow) GetAttempt() uint64 {
@@ -4126,7 +4275,7 @@ type CalleeRow struct {
 
 func (x *CalleeRow) Reset() {
 	*x = CalleeRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[41]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4138,7 +4287,7 @@ func (x *CalleeRow) String() string {
 func (*CalleeRow) ProtoMessage() {}
 
 func (x *CalleeRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[41]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4151,7 +4300,7 @@ func (x *CalleeRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CalleeRow.ProtoReflect.Descriptor instead.
 func (*CalleeRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{41}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *CalleeRow) GetService() string {
@@ -4187,6 +4336,9 @@ type LaneRow struct {
 	ProgressUs       int64                  `protobuf:"varint,7,opt,name=progress_us,json=progressUs,proto3" json:"progress_us,omitempty"`                      // when there was last a verdict, or the relay was sent every intent
 	Trouble          string                 `protobuf:"bytes,8,opt,name=trouble,proto3" json:"trouble,omitempty"`                                               // as last reported
 	FailingUs        int64                  `protobuf:"varint,9,opt,name=failing_us,json=failingUs,proto3" json:"failing_us,omitempty"`                         // since when its relay's requests have failed, or 0
+	FarReports       uint32                 `protobuf:"varint,13800,opt,name=far_reports,json=farReports,proto3" json:"far_reports,omitempty"`                  // how many of its relay's Trips in a row have been much longer than another's (intents/nearest.go)
+	MovesNearer      uint32                 `protobuf:"varint,13801,opt,name=moves_nearer,json=movesNearer,proto3" json:"moves_nearer,omitempty"`               // how often it has lately moved for that reason, and
+	MovedNearerUs    int64                  `protobuf:"varint,13802,opt,name=moved_nearer_us,json=movedNearerUs,proto3" json:"moved_nearer_us,omitempty"`       // when it last did
 	FullUs           int64                  `protobuf:"varint,10,opt,name=full_us,json=fullUs,proto3" json:"full_us,omitempty"`                                 // since when seals have been waiting for room
 	TurnUs           int64                  `protobuf:"varint,1130,opt,name=turn_us,json=turnUs,proto3" json:"turn_us,omitempty"`                               // how long it takes for each intent, or 0 until that has been measured
 	QuickestUs       int64                  `protobuf:"varint,1131,opt,name=quickest_us,json=quickestUs,proto3" json:"quickest_us,omitempty"`                   // the least time that an intent has lately been in it
@@ -4195,29 +4347,33 @@ type LaneRow struct {
 	FilledUs         int64                  `protobuf:"varint,1133,opt,name=filled_us,json=filledUs,proto3" json:"filled_us,omitempty"`                         // when it last had verdicts and no room
 	MeasuredUs       int64                  `protobuf:"varint,1134,opt,name=measured_us,json=measuredUs,proto3" json:"measured_us,omitempty"`                   // the time in which it has had intents since turn_us was set, and
 	MeasuredVerdicts int64                  `protobuf:"varint,1135,opt,name=measured_verdicts,json=measuredVerdicts,proto3" json:"measured_verdicts,omitempty"` // its verdicts in that time
-	SealsAtGate      int64                  `protobuf:"varint,1136,opt,name=seals_at_gate,json=sealsAtGate,proto3" json:"seals_at_gate,omitempty"`              // those that need it next, and wait for another attempt first, as last counted
-	Stopped          bool                   `protobuf:"varint,11,opt,name=stopped,proto3" json:"stopped,omitempty"`                                             // its intents are parked for an operator
-	Barred           bool                   `protobuf:"varint,1170,opt,name=barred,proto3" json:"barred,omitempty"`                                             // it stays stopped without any, since its database has a LossRow
-	StoppedIds       []uint64               `protobuf:"fixed64,12,rep,packed,name=stopped_ids,json=stoppedIds,proto3" json:"stopped_ids,omitempty"`             // the ids of all that it had then, by number
-	NeededUs         int64                  `protobuf:"varint,1100,opt,name=needed_us,json=neededUs,proto3" json:"needed_us,omitempty"`                         // when a seal last came that no other lane could take
+	// From level 6: about the last second of its work by the log's clock, and the verdicts in that.
+	LoggedUs       int64    `protobuf:"varint,13100,opt,name=logged_us,json=loggedUs,proto3" json:"logged_us,omitempty"`
+	LoggedVerdicts int64    `protobuf:"varint,13101,opt,name=logged_verdicts,json=loggedVerdicts,proto3" json:"logged_verdicts,omitempty"`
+	SealsAtGate    int64    `protobuf:"varint,1136,opt,name=seals_at_gate,json=sealsAtGate,proto3" json:"seals_at_gate,omitempty"`  // those that need it next, and wait for another attempt first, as last counted
+	Stopped        bool     `protobuf:"varint,11,opt,name=stopped,proto3" json:"stopped,omitempty"`                                 // its intents are parked for an operator
+	Barred         bool     `protobuf:"varint,1170,opt,name=barred,proto3" json:"barred,omitempty"`                                 // it stays stopped without any, since its database has a LossRow
+	StoppedIds     []uint64 `protobuf:"fixed64,12,rep,packed,name=stopped_ids,json=stoppedIds,proto3" json:"stopped_ids,omitempty"` // the ids of all that it had then, by number
+	NeededUs       int64    `protobuf:"varint,1100,opt,name=needed_us,json=neededUs,proto3" json:"needed_us,omitempty"`             // when a seal last came that no other lane could take
 	// The position at which seals began to wait for this lane's turn, and the databases that they use.
-	TurnAsked     uint64                `protobuf:"varint,1101,opt,name=turn_asked,json=turnAsked,proto3" json:"turn_asked,omitempty"`
-	TurnDatabases []string              `protobuf:"bytes,1102,rep,name=turn_databases,json=turnDatabases,proto3" json:"turn_databases,omitempty"`
-	Awaited       []*AwaitedParticipant `protobuf:"bytes,1103,rep,name=awaited,proto3" json:"awaited,omitempty"`
-	ProbedUs      int64                 `protobuf:"varint,1450,opt,name=probed_us,json=probedUs,proto3" json:"probed_us,omitempty"`                // since when its database owes the answer to a probe, or 0
-	OrphansBefore uint64                `protobuf:"varint,1320,opt,name=orphans_before,json=orphansBefore,proto3" json:"orphans_before,omitempty"` // every promise below this had ended when the lane started
-	Server        string                `protobuf:"bytes,1250,opt,name=server,proto3" json:"server,omitempty"`                                     // the one that gave the verdict on `decided`
-	PassedAt      uint64                `protobuf:"varint,1300,opt,name=passed_at,json=passedAt,proto3" json:"passed_at,omitempty"`                // the position at which its last intent ended that had been set aside, and so may have been passed
-	Written       []*ParticipantMark    `protobuf:"bytes,1301,rep,name=written,proto3" json:"written,omitempty"`                                   // the last commit that each database must show: any in the lane's own, and a write in a participant
-	Servers       []string              `protobuf:"bytes,1302,rep,name=servers,proto3" json:"servers,omitempty"`                                   // the last few that have given verdicts or taken a replay, in that order, and in any incarnation
-	Contested     uint64                `protobuf:"varint,7100,opt,name=contested,proto3" json:"contested,omitempty"`                              // the last number that had been given out when its server changed
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	TurnAsked        uint64                `protobuf:"varint,1101,opt,name=turn_asked,json=turnAsked,proto3" json:"turn_asked,omitempty"`
+	TurnDatabases    []string              `protobuf:"bytes,1102,rep,name=turn_databases,json=turnDatabases,proto3" json:"turn_databases,omitempty"`
+	Awaited          []*AwaitedParticipant `protobuf:"bytes,1103,rep,name=awaited,proto3" json:"awaited,omitempty"`
+	ProbedUs         int64                 `protobuf:"varint,1450,opt,name=probed_us,json=probedUs,proto3" json:"probed_us,omitempty"`                            // since when its database owes the answer to a probe, or 0
+	RefusedSessionUs int64                 `protobuf:"varint,13600,opt,name=refused_session_us,json=refusedSessionUs,proto3" json:"refused_session_us,omitempty"` // from level 6: when its database last had no room for a gateway
+	OrphansBefore    uint64                `protobuf:"varint,1320,opt,name=orphans_before,json=orphansBefore,proto3" json:"orphans_before,omitempty"`             // every promise below this had ended when the lane started
+	Server           string                `protobuf:"bytes,1250,opt,name=server,proto3" json:"server,omitempty"`                                                 // the one that gave the verdict on `decided`
+	PassedAt         uint64                `protobuf:"varint,1300,opt,name=passed_at,json=passedAt,proto3" json:"passed_at,omitempty"`                            // the position at which its last intent ended that had been set aside, and so may have been passed
+	Written          []*ParticipantMark    `protobuf:"bytes,1301,rep,name=written,proto3" json:"written,omitempty"`                                               // the last commit that each database must show: any in the lane's own, and a write in a participant
+	Servers          []string              `protobuf:"bytes,1302,rep,name=servers,proto3" json:"servers,omitempty"`                                               // the last few that have given verdicts or taken a replay, in that order, and in any incarnation
+	Contested        uint64                `protobuf:"varint,7100,opt,name=contested,proto3" json:"contested,omitempty"`                                          // the last number that had been given out when its server changed
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *LaneRow) Reset() {
 	*x = LaneRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[42]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4229,7 +4385,7 @@ func (x *LaneRow) String() string {
 func (*LaneRow) ProtoMessage() {}
 
 func (x *LaneRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[42]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4242,7 +4398,7 @@ func (x *LaneRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LaneRow.ProtoReflect.Descriptor instead.
 func (*LaneRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{42}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *LaneRow) GetService() string {
@@ -4308,6 +4464,27 @@ func (x *LaneRow) GetFailingUs() int64 {
 	return 0
 }
 
+func (x *LaneRow) GetFarReports() uint32 {
+	if x != nil {
+		return x.FarReports
+	}
+	return 0
+}
+
+func (x *LaneRow) GetMovesNearer() uint32 {
+	if x != nil {
+		return x.MovesNearer
+	}
+	return 0
+}
+
+func (x *LaneRow) GetMovedNearerUs() int64 {
+	if x != nil {
+		return x.MovedNearerUs
+	}
+	return 0
+}
+
 func (x *LaneRow) GetFullUs() int64 {
 	if x != nil {
 		return x.FullUs
@@ -4360,6 +4537,20 @@ func (x *LaneRow) GetMeasuredUs() int64 {
 func (x *LaneRow) GetMeasuredVerdicts() int64 {
 	if x != nil {
 		return x.MeasuredVerdicts
+	}
+	return 0
+}
+
+func (x *LaneRow) GetLoggedUs() int64 {
+	if x != nil {
+		return x.LoggedUs
+	}
+	return 0
+}
+
+func (x *LaneRow) GetLoggedVerdicts() int64 {
+	if x != nil {
+		return x.LoggedVerdicts
 	}
 	return 0
 }
@@ -4427,6 +4618,13 @@ func (x *LaneRow) GetProbedUs() int64 {
 	return 0
 }
 
+func (x *LaneRow) GetRefusedSessionUs() int64 {
+	if x != nil {
+		return x.RefusedSessionUs
+	}
+	return 0
+}
+
 func (x *LaneRow) GetOrphansBefore() uint64 {
 	if x != nil {
 		return x.OrphansBefore
@@ -4483,7 +4681,7 @@ type AwaitedParticipant struct {
 
 func (x *AwaitedParticipant) Reset() {
 	*x = AwaitedParticipant{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[43]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4495,7 +4693,7 @@ func (x *AwaitedParticipant) String() string {
 func (*AwaitedParticipant) ProtoMessage() {}
 
 func (x *AwaitedParticipant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[43]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4508,7 +4706,7 @@ func (x *AwaitedParticipant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitedParticipant.ProtoReflect.Descriptor instead.
 func (*AwaitedParticipant) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{43}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *AwaitedParticipant) GetService() string {
@@ -4561,7 +4759,7 @@ type RetryState struct {
 
 func (x *RetryState) Reset() {
 	*x = RetryState{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[44]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4573,7 +4771,7 @@ func (x *RetryState) String() string {
 func (*RetryState) ProtoMessage() {}
 
 func (x *RetryState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[44]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4586,7 +4784,7 @@ func (x *RetryState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetryState.ProtoReflect.Descriptor instead.
 func (*RetryState) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{44}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *RetryState) GetSince() uint64 {
@@ -4630,7 +4828,7 @@ type ApprovalRequest struct {
 
 func (x *ApprovalRequest) Reset() {
 	*x = ApprovalRequest{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[45]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4642,7 +4840,7 @@ func (x *ApprovalRequest) String() string {
 func (*ApprovalRequest) ProtoMessage() {}
 
 func (x *ApprovalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[45]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4655,7 +4853,7 @@ func (x *ApprovalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApprovalRequest.ProtoReflect.Descriptor instead.
 func (*ApprovalRequest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{45}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ApprovalRequest) GetAsk() *Ask {
@@ -4697,7 +4895,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[46]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4709,7 +4907,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[46]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4722,7 +4920,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{46}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Claim) GetResource() string {
@@ -4771,7 +4969,7 @@ type Wait struct {
 
 func (x *Wait) Reset() {
 	*x = Wait{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[47]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4783,7 +4981,7 @@ func (x *Wait) String() string {
 func (*Wait) ProtoMessage() {}
 
 func (x *Wait) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[47]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4796,7 +4994,7 @@ func (x *Wait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wait.ProtoReflect.Descriptor instead.
 func (*Wait) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{47}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Wait) GetGateway() uint64 {
@@ -4936,7 +5134,7 @@ type ResourceRow struct {
 
 func (x *ResourceRow) Reset() {
 	*x = ResourceRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[48]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4948,7 +5146,7 @@ func (x *ResourceRow) String() string {
 func (*ResourceRow) ProtoMessage() {}
 
 func (x *ResourceRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[48]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4961,7 +5159,7 @@ func (x *ResourceRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResourceRow.ProtoReflect.Descriptor instead.
 func (*ResourceRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{48}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ResourceRow) GetName() string {
@@ -5096,7 +5294,7 @@ type ResourcesRow struct {
 
 func (x *ResourcesRow) Reset() {
 	*x = ResourcesRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[49]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5108,7 +5306,7 @@ func (x *ResourcesRow) String() string {
 func (*ResourcesRow) ProtoMessage() {}
 
 func (x *ResourcesRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[49]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5121,7 +5319,7 @@ func (x *ResourcesRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResourcesRow.ProtoReflect.Descriptor instead.
 func (*ResourcesRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{49}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ResourcesRow) GetHorizon() uint64 {
@@ -5162,7 +5360,7 @@ type NarrowedRow struct {
 
 func (x *NarrowedRow) Reset() {
 	*x = NarrowedRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[50]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5174,7 +5372,7 @@ func (x *NarrowedRow) String() string {
 func (*NarrowedRow) ProtoMessage() {}
 
 func (x *NarrowedRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[50]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5187,7 +5385,7 @@ func (x *NarrowedRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NarrowedRow.ProtoReflect.Descriptor instead.
 func (*NarrowedRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{50}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *NarrowedRow) GetResources() []string {
@@ -5210,7 +5408,7 @@ type IndexRow struct {
 
 func (x *IndexRow) Reset() {
 	*x = IndexRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[51]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5222,7 +5420,7 @@ func (x *IndexRow) String() string {
 func (*IndexRow) ProtoMessage() {}
 
 func (x *IndexRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[51]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5235,7 +5433,7 @@ func (x *IndexRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexRow.ProtoReflect.Descriptor instead.
 func (*IndexRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{51}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *IndexRow) GetCollection() string {
@@ -5279,7 +5477,7 @@ type OrderingKeyRow struct {
 
 func (x *OrderingKeyRow) Reset() {
 	*x = OrderingKeyRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[52]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5291,7 +5489,7 @@ func (x *OrderingKeyRow) String() string {
 func (*OrderingKeyRow) ProtoMessage() {}
 
 func (x *OrderingKeyRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[52]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5304,7 +5502,7 @@ func (x *OrderingKeyRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderingKeyRow.ProtoReflect.Descriptor instead.
 func (*OrderingKeyRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{52}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *OrderingKeyRow) GetKey() string {
@@ -5367,7 +5565,7 @@ type BalanceTracker struct {
 
 func (x *BalanceTracker) Reset() {
 	*x = BalanceTracker{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[53]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5379,7 +5577,7 @@ func (x *BalanceTracker) String() string {
 func (*BalanceTracker) ProtoMessage() {}
 
 func (x *BalanceTracker) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[53]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5392,7 +5590,7 @@ func (x *BalanceTracker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BalanceTracker.ProtoReflect.Descriptor instead.
 func (*BalanceTracker) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{53}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *BalanceTracker) GetUncommitted() int64 {
@@ -5563,7 +5761,7 @@ type Reconciliation struct {
 
 func (x *Reconciliation) Reset() {
 	*x = Reconciliation{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[54]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5575,7 +5773,7 @@ func (x *Reconciliation) String() string {
 func (*Reconciliation) ProtoMessage() {}
 
 func (x *Reconciliation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[54]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5588,7 +5786,7 @@ func (x *Reconciliation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reconciliation.ProtoReflect.Descriptor instead.
 func (*Reconciliation) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{54}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Reconciliation) GetStartedAt() uint64 {
@@ -5638,7 +5836,7 @@ type Unchanged struct {
 
 func (x *Unchanged) Reset() {
 	*x = Unchanged{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[55]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5650,7 +5848,7 @@ func (x *Unchanged) String() string {
 func (*Unchanged) ProtoMessage() {}
 
 func (x *Unchanged) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[55]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5663,7 +5861,7 @@ func (x *Unchanged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unchanged.ProtoReflect.Descriptor instead.
 func (*Unchanged) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{55}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Unchanged) GetResource() string {
@@ -5699,7 +5897,7 @@ type Reading struct {
 
 func (x *Reading) Reset() {
 	*x = Reading{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[56]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5711,7 +5909,7 @@ func (x *Reading) String() string {
 func (*Reading) ProtoMessage() {}
 
 func (x *Reading) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[56]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5724,7 +5922,7 @@ func (x *Reading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reading.ProtoReflect.Descriptor instead.
 func (*Reading) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{56}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Reading) GetAccount() string {
@@ -5777,7 +5975,7 @@ type OutcomeRow struct {
 
 func (x *OutcomeRow) Reset() {
 	*x = OutcomeRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[57]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5789,7 +5987,7 @@ func (x *OutcomeRow) String() string {
 func (*OutcomeRow) ProtoMessage() {}
 
 func (x *OutcomeRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[57]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5802,7 +6000,7 @@ func (x *OutcomeRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomeRow.ProtoReflect.Descriptor instead.
 func (*OutcomeRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{57}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *OutcomeRow) GetOutcome() *api.Outcome {
@@ -5954,7 +6152,7 @@ type UnconfirmedRow struct {
 
 func (x *UnconfirmedRow) Reset() {
 	*x = UnconfirmedRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[58]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5966,7 +6164,7 @@ func (x *UnconfirmedRow) String() string {
 func (*UnconfirmedRow) ProtoMessage() {}
 
 func (x *UnconfirmedRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[58]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5979,7 +6177,7 @@ func (x *UnconfirmedRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnconfirmedRow.ProtoReflect.Descriptor instead.
 func (*UnconfirmedRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{58}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *UnconfirmedRow) GetWorkflow() string {
@@ -6035,7 +6233,7 @@ type Pointer struct {
 
 func (x *Pointer) Reset() {
 	*x = Pointer{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[59]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6047,7 +6245,7 @@ func (x *Pointer) String() string {
 func (*Pointer) ProtoMessage() {}
 
 func (x *Pointer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[59]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6060,7 +6258,7 @@ func (x *Pointer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pointer.ProtoReflect.Descriptor instead.
 func (*Pointer) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{59}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Pointer) GetEffect() uint64 {
@@ -6098,7 +6296,7 @@ type ServiceRow struct {
 
 func (x *ServiceRow) Reset() {
 	*x = ServiceRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[60]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6110,7 +6308,7 @@ func (x *ServiceRow) String() string {
 func (*ServiceRow) ProtoMessage() {}
 
 func (x *ServiceRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[60]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6123,7 +6321,7 @@ func (x *ServiceRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceRow.ProtoReflect.Descriptor instead.
 func (*ServiceRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{60}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *ServiceRow) GetWithholding() bool {
@@ -6232,7 +6430,7 @@ type JobRow struct {
 
 func (x *JobRow) Reset() {
 	*x = JobRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[61]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6244,7 +6442,7 @@ func (x *JobRow) String() string {
 func (*JobRow) ProtoMessage() {}
 
 func (x *JobRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[61]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6257,7 +6455,7 @@ func (x *JobRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobRow.ProtoReflect.Descriptor instead.
 func (*JobRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{61}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *JobRow) GetEffect() uint64 {
@@ -6320,7 +6518,7 @@ type PostponedRow struct {
 
 func (x *PostponedRow) Reset() {
 	*x = PostponedRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[62]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6332,7 +6530,7 @@ func (x *PostponedRow) String() string {
 func (*PostponedRow) ProtoMessage() {}
 
 func (x *PostponedRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[62]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6345,7 +6543,7 @@ func (x *PostponedRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostponedRow.ProtoReflect.Descriptor instead.
 func (*PostponedRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{62}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *PostponedRow) GetEffect() uint64 {
@@ -6380,7 +6578,7 @@ type LingeringRow struct {
 
 func (x *LingeringRow) Reset() {
 	*x = LingeringRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[63]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6392,7 +6590,7 @@ func (x *LingeringRow) String() string {
 func (*LingeringRow) ProtoMessage() {}
 
 func (x *LingeringRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[63]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6405,7 +6603,7 @@ func (x *LingeringRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LingeringRow.ProtoReflect.Descriptor instead.
 func (*LingeringRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{63}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *LingeringRow) GetPurchase() *Effect {
@@ -6434,7 +6632,7 @@ type SpanRow struct {
 
 func (x *SpanRow) Reset() {
 	*x = SpanRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[64]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6446,7 +6644,7 @@ func (x *SpanRow) String() string {
 func (*SpanRow) ProtoMessage() {}
 
 func (x *SpanRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[64]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6459,7 +6657,7 @@ func (x *SpanRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpanRow.ProtoReflect.Descriptor instead.
 func (*SpanRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{64}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *SpanRow) GetSpan() uint64 {
@@ -6493,13 +6691,14 @@ type RelayRow struct {
 	Sick          bool                   `protobuf:"varint,1150,opt,name=sick,proto3" json:"sick,omitempty"`              // as its last HeartbeatBatch said
 	Unreachable   []string               `protobuf:"bytes,8300,rep,name=unreachable,proto3" json:"unreachable,omitempty"` // the services that it cannot reach, as its latest LogCall for each said
 	Vouched       *Vouched               `protobuf:"bytes,10000,opt,name=vouched,proto3" json:"vouched,omitempty"`        // unset until it has sent Callers under this lease
+	Trips         *Trips                 `protobuf:"bytes,13800,opt,name=trips,proto3" json:"trips,omitempty"`            // the last that it has sent
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RelayRow) Reset() {
 	*x = RelayRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[65]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6511,7 +6710,7 @@ func (x *RelayRow) String() string {
 func (*RelayRow) ProtoMessage() {}
 
 func (x *RelayRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[65]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6524,7 +6723,7 @@ func (x *RelayRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayRow.ProtoReflect.Descriptor instead.
 func (*RelayRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{65}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *RelayRow) GetGateway() uint64 {
@@ -6583,6 +6782,13 @@ func (x *RelayRow) GetVouched() *Vouched {
 	return nil
 }
 
+func (x *RelayRow) GetTrips() *Trips {
+	if x != nil {
+		return x.Trips
+	}
+	return nil
+}
+
 // Vouched is the tokens that a gateway serves, as in Attempt.
 type Vouched struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -6594,7 +6800,7 @@ type Vouched struct {
 
 func (x *Vouched) Reset() {
 	*x = Vouched{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[66]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6606,7 +6812,7 @@ func (x *Vouched) String() string {
 func (*Vouched) ProtoMessage() {}
 
 func (x *Vouched) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[66]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6619,7 +6825,7 @@ func (x *Vouched) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vouched.ProtoReflect.Descriptor instead.
 func (*Vouched) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{66}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *Vouched) GetTokens() []uint64 {
@@ -6647,7 +6853,7 @@ type Detour struct {
 
 func (x *Detour) Reset() {
 	*x = Detour{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[67]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6659,7 +6865,7 @@ func (x *Detour) String() string {
 func (*Detour) ProtoMessage() {}
 
 func (x *Detour) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[67]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6672,7 +6878,7 @@ func (x *Detour) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Detour.ProtoReflect.Descriptor instead.
 func (*Detour) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{67}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *Detour) GetService() string {
@@ -6702,7 +6908,7 @@ type GivenUpRow struct {
 
 func (x *GivenUpRow) Reset() {
 	*x = GivenUpRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[68]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6714,7 +6920,7 @@ func (x *GivenUpRow) String() string {
 func (*GivenUpRow) ProtoMessage() {}
 
 func (x *GivenUpRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[68]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6727,7 +6933,7 @@ func (x *GivenUpRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GivenUpRow.ProtoReflect.Descriptor instead.
 func (*GivenUpRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{68}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *GivenUpRow) GetWorkflow() string {
@@ -6785,7 +6991,7 @@ type RateRow struct {
 
 func (x *RateRow) Reset() {
 	*x = RateRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[69]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6797,7 +7003,7 @@ func (x *RateRow) String() string {
 func (*RateRow) ProtoMessage() {}
 
 func (x *RateRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[69]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6810,7 +7016,7 @@ func (x *RateRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RateRow.ProtoReflect.Descriptor instead.
 func (*RateRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{69}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *RateRow) GetService() string {
@@ -6953,7 +7159,7 @@ type Shutout struct {
 
 func (x *Shutout) Reset() {
 	*x = Shutout{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[70]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6965,7 +7171,7 @@ func (x *Shutout) String() string {
 func (*Shutout) ProtoMessage() {}
 
 func (x *Shutout) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[70]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6978,7 +7184,7 @@ func (x *Shutout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shutout.ProtoReflect.Descriptor instead.
 func (*Shutout) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{70}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *Shutout) GetKind() uint64 {
@@ -7030,7 +7236,7 @@ type ShelfRow struct {
 
 func (x *ShelfRow) Reset() {
 	*x = ShelfRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[71]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7042,7 +7248,7 @@ func (x *ShelfRow) String() string {
 func (*ShelfRow) ProtoMessage() {}
 
 func (x *ShelfRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[71]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7055,7 +7261,7 @@ func (x *ShelfRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShelfRow.ProtoReflect.Descriptor instead.
 func (*ShelfRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{71}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *ShelfRow) GetName() string {
@@ -7104,7 +7310,7 @@ type ShelfPlaceRow struct {
 
 func (x *ShelfPlaceRow) Reset() {
 	*x = ShelfPlaceRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[72]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7116,7 +7322,7 @@ func (x *ShelfPlaceRow) String() string {
 func (*ShelfPlaceRow) ProtoMessage() {}
 
 func (x *ShelfPlaceRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[72]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7129,7 +7335,7 @@ func (x *ShelfPlaceRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShelfPlaceRow.ProtoReflect.Descriptor instead.
 func (*ShelfPlaceRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{72}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *ShelfPlaceRow) GetState() int32 {
@@ -7159,7 +7365,7 @@ type Watermark struct {
 
 func (x *Watermark) Reset() {
 	*x = Watermark{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[73]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7171,7 +7377,7 @@ func (x *Watermark) String() string {
 func (*Watermark) ProtoMessage() {}
 
 func (x *Watermark) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[73]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7184,7 +7390,7 @@ func (x *Watermark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Watermark.ProtoReflect.Descriptor instead.
 func (*Watermark) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{73}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *Watermark) GetPosition() uint64 {
@@ -7225,7 +7431,7 @@ type PhaseRow_Use struct {
 
 func (x *PhaseRow_Use) Reset() {
 	*x = PhaseRow_Use{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[74]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7237,7 +7443,7 @@ func (x *PhaseRow_Use) String() string {
 func (*PhaseRow_Use) ProtoMessage() {}
 
 func (x *PhaseRow_Use) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[74]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7250,7 +7456,7 @@ func (x *PhaseRow_Use) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PhaseRow_Use.ProtoReflect.Descriptor instead.
 func (*PhaseRow_Use) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{40, 0}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{41, 0}
 }
 
 func (x *PhaseRow_Use) GetResource() string {
@@ -7279,7 +7485,7 @@ type UnconfirmedRow_Write struct {
 
 func (x *UnconfirmedRow_Write) Reset() {
 	*x = UnconfirmedRow_Write{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[75]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7291,7 +7497,7 @@ func (x *UnconfirmedRow_Write) String() string {
 func (*UnconfirmedRow_Write) ProtoMessage() {}
 
 func (x *UnconfirmedRow_Write) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[75]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7304,7 +7510,7 @@ func (x *UnconfirmedRow_Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnconfirmedRow_Write.ProtoReflect.Descriptor instead.
 func (*UnconfirmedRow_Write) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{58, 0}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{59, 0}
 }
 
 func (x *UnconfirmedRow_Write) GetResource() string {
@@ -7340,7 +7546,7 @@ type UnconfirmedRow_Child struct {
 
 func (x *UnconfirmedRow_Child) Reset() {
 	*x = UnconfirmedRow_Child{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[76]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7352,7 +7558,7 @@ func (x *UnconfirmedRow_Child) String() string {
 func (*UnconfirmedRow_Child) ProtoMessage() {}
 
 func (x *UnconfirmedRow_Child) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[76]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7365,7 +7571,7 @@ func (x *UnconfirmedRow_Child) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnconfirmedRow_Child.ProtoReflect.Descriptor instead.
 func (*UnconfirmedRow_Child) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{58, 1}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{59, 1}
 }
 
 func (x *UnconfirmedRow_Child) GetWorkflow() string {
@@ -7445,11 +7651,12 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x1d\n" +
 	"\n" +
 	"refused_us\x18\x02 \x01(\x03R\trefusedUs\x12*\n" +
-	"\x11expected_until_us\x18\x03 \x01(\x03R\x0fexpectedUntilUs\"Y\n" +
+	"\x11expected_until_us\x18\x03 \x01(\x03R\x0fexpectedUntilUs\"o\n" +
 	"\vOverflowRow\x12\x14\n" +
 	"\x05queue\x18\x01 \x01(\tR\x05queue\x12\x1b\n" +
 	"\tcalled_us\x18\x02 \x01(\x03R\bcalledUs\x12\x17\n" +
-	"\abusy_us\x18\x03 \x01(\x03R\x06busyUs\"\x92\x01\n" +
+	"\abusy_us\x18\x03 \x01(\x03R\x06busyUs\x12\x14\n" +
+	"\x05spare\x18\x04 \x01(\x03R\x05spare\"\x92\x01\n" +
 	"\x10OverflowPlaceRow\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x14\n" +
 	"\x05queue\x18\x02 \x01(\tR\x05queue\x12\x1a\n" +
@@ -7623,7 +7830,7 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\x0eturned_away_by\x18\xa9_ \x01(\tR\fturnedAwayBy\x12 \n" +
 	"\vturned_away\x18\xaa_ \x01(\rR\n" +
 	"turnedAway\x12\x1a\n" +
-	"\btried_us\x18\xab_ \x01(\x03R\atriedUs\"\xcc\x01\n" +
+	"\btried_us\x18\xab_ \x01(\x03R\atriedUs\"\x82\x02\n" +
 	"\x06Window\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x03R\x04size\x12\x19\n" +
 	"\bphase_us\x18\x02 \x01(\x03R\aphaseUs\x12\x17\n" +
@@ -7632,12 +7839,23 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\bturnover\x18\x05 \x01(\x03R\bturnover\x12\x18\n" +
 	"\arunning\x18\x06 \x01(\x03R\arunning\x12\x16\n" +
 	"\x06starts\x18\a \x01(\x03R\x06starts\x12\x12\n" +
-	"\x04held\x18\b \x01(\bR\x04held\"\x93\x01\n" +
+	"\x04held\x18\b \x01(\bR\x04held\x12\x18\n" +
+	"\acarried\x18\t \x01(\x03R\acarried\x12\x1a\n" +
+	"\boverfull\x18\n" +
+	" \x01(\bR\boverfull\"\xda\x01\n" +
 	"\aPaceRow\x12+\n" +
 	"\x06window\x18\x01 \x01(\v2\x13.sluice.wire.WindowR\x06window\x12\x12\n" +
 	"\x04most\x18\x02 \x01(\x03R\x04most\x12\x18\n" +
 	"\aswamped\x18\x03 \x03(\x06R\aswamped\x12-\n" +
-	"\x05lanes\x18\x04 \x03(\v2\x17.sluice.wire.LaneWindowR\x05lanes\"\x82\x01\n" +
+	"\x05lanes\x18\x04 \x03(\v2\x17.sluice.wire.LaneWindowR\x05lanes\x12-\n" +
+	"\x05seals\x18\x05 \x01(\v2\x17.sluice.wire.SealWindowR\x05seals\x12\x16\n" +
+	"\x06queued\x18\x06 \x01(\bR\x06queued\"r\n" +
+	"\n" +
+	"SealWindow\x12\x12\n" +
+	"\x04size\x18\x01 \x01(\x03R\x04size\x12\x19\n" +
+	"\bphase_us\x18\x02 \x01(\x03R\aphaseUs\x12\x15\n" +
+	"\x06lag_us\x18\x03 \x01(\x03R\x05lagUs\x12\x1e\n" +
+	"\vlast_lag_us\x18\x04 \x01(\x03R\tlastLagUs\"\x82\x01\n" +
 	"\n" +
 	"LaneWindow\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12+\n" +
@@ -7689,7 +7907,7 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\x06ending\x18\xda\n" +
 	" \x01(\v2\x11.sluice.v1.EndingR\x06ending\x122\n" +
 	"\blistener\x18\xdb\n" +
-	" \x01(\v2\x15.sluice.wire.ListenerR\blistener\"\xa2\x05\n" +
+	" \x01(\v2\x15.sluice.wire.ListenerR\blistener\"\x9e\x06\n" +
 	"\tClaimsRow\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12(\n" +
 	"\x05scope\x18\x02 \x03(\v2\x12.sluice.wire.ClaimR\x05scope\x12*\n" +
@@ -7712,7 +7930,11 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\x16stale_under_all_claims\x18\xb5B \x01(\rR\x13staleUnderAllClaims\x12)\n" +
 	"\x10unnamed_until_us\x18\x80K \x01(\x03R\x0eunnamedUntilUs\x12&\n" +
 	"\x0eunnamed_lapses\x18\x81K \x01(\rR\runnamedLapses\x12(\n" +
-	"\x0funnamed_retries\x18\x82K \x01(\rR\x0eunnamedRetries\"~\n" +
+	"\x0funnamed_retries\x18\x82K \x01(\rR\x0eunnamedRetries\x12\x17\n" +
+	"\x06ticket\x18\xf4g \x01(\x04R\x06ticket\x12\"\n" +
+	"\fafter_ticket\x18\xf5g \x01(\x04R\vafterTicket\x12$\n" +
+	"\rtickets_ahead\x18\xf7g \x01(\rR\fticketsAhead\x12\x17\n" +
+	"\x06misses\x18\xf6g \x01(\rR\x06misses\"~\n" +
 	"\vWideRestRow\x12\x1a\n" +
 	"\bresource\x18\x01 \x01(\tR\bresource\x12\x19\n" +
 	"\bsince_us\x18\x02 \x01(\x03R\asinceUs\x12\x19\n" +
@@ -7794,7 +8016,7 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\apromise\x18\xa8\n" +
 	" \x01(\v2\x14.sluice.wire.PromiseR\apromise\x12!\n" +
 	"\voverwritten\x18\xbc7 \x03(\x06R\voverwritten\x12\x1d\n" +
-	"\twithdrawn\x18\xbd7 \x01(\bR\twithdrawn\"\xed\x02\n" +
+	"\twithdrawn\x18\xbd7 \x01(\bR\twithdrawn\"\x8b\x03\n" +
 	"\aPromise\x120\n" +
 	"\x05stage\x18\x01 \x01(\x0e2\x1a.sluice.wire.Promise.StageR\x05stage\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x1d\n" +
@@ -7804,7 +8026,8 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\x06result\x18\x05 \x01(\fR\x06result\x12.\n" +
 	"\averdict\x18\x06 \x01(\v2\x14.sluice.wire.VerdictR\averdict\x12\x19\n" +
 	"\aguarded\x18\xa08 \x01(\bR\aguarded\x12\x1c\n" +
-	"\tcalled_us\x18\xb8b \x01(\x03R\bcalledUs\"i\n" +
+	"\tcalled_us\x18\xb8b \x01(\x03R\bcalledUs\x12\x1c\n" +
+	"\tlate_made\x18\xd8h \x01(\bR\blateMade\"i\n" +
 	"\x05Stage\x12\r\n" +
 	"\tPROMISING\x10\x00\x12\v\n" +
 	"\aCALLING\x10\x01\x12\f\n" +
@@ -7827,7 +8050,7 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x1d\n" +
 	"\n" +
 	"failing_us\x18\x02 \x01(\x03R\tfailingUs\x12\x19\n" +
-	"\bprobe_us\x18\x03 \x01(\x03R\aprobeUs\"\x96\b\n" +
+	"\bprobe_us\x18\x03 \x01(\x03R\aprobeUs\"\xfc\t\n" +
 	"\aLaneRow\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x18\n" +
@@ -7840,7 +8063,11 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"progressUs\x12\x18\n" +
 	"\atrouble\x18\b \x01(\tR\atrouble\x12\x1d\n" +
 	"\n" +
-	"failing_us\x18\t \x01(\x03R\tfailingUs\x12\x17\n" +
+	"failing_us\x18\t \x01(\x03R\tfailingUs\x12 \n" +
+	"\vfar_reports\x18\xe8k \x01(\rR\n" +
+	"farReports\x12\"\n" +
+	"\fmoves_nearer\x18\xe9k \x01(\rR\vmovesNearer\x12'\n" +
+	"\x0fmoved_nearer_us\x18\xeak \x01(\x03R\rmovedNearerUs\x12\x17\n" +
 	"\afull_us\x18\n" +
 	" \x01(\x03R\x06fullUs\x12\x18\n" +
 	"\aturn_us\x18\xea\b \x01(\x03R\x06turnUs\x12 \n" +
@@ -7852,7 +8079,9 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\tfilled_us\x18\xed\b \x01(\x03R\bfilledUs\x12 \n" +
 	"\vmeasured_us\x18\xee\b \x01(\x03R\n" +
 	"measuredUs\x12,\n" +
-	"\x11measured_verdicts\x18\xef\b \x01(\x03R\x10measuredVerdicts\x12#\n" +
+	"\x11measured_verdicts\x18\xef\b \x01(\x03R\x10measuredVerdicts\x12\x1c\n" +
+	"\tlogged_us\x18\xacf \x01(\x03R\bloggedUs\x12(\n" +
+	"\x0flogged_verdicts\x18\xadf \x01(\x03R\x0eloggedVerdicts\x12#\n" +
 	"\rseals_at_gate\x18\xf0\b \x01(\x03R\vsealsAtGate\x12\x18\n" +
 	"\astopped\x18\v \x01(\bR\astopped\x12\x17\n" +
 	"\x06barred\x18\x92\t \x01(\bR\x06barred\x12\x1f\n" +
@@ -7863,7 +8092,8 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"turn_asked\x18\xcd\b \x01(\x04R\tturnAsked\x12&\n" +
 	"\x0eturn_databases\x18\xce\b \x03(\tR\rturnDatabases\x12:\n" +
 	"\aawaited\x18\xcf\b \x03(\v2\x1f.sluice.wire.AwaitedParticipantR\aawaited\x12\x1c\n" +
-	"\tprobed_us\x18\xaa\v \x01(\x03R\bprobedUs\x12&\n" +
+	"\tprobed_us\x18\xaa\v \x01(\x03R\bprobedUs\x12-\n" +
+	"\x12refused_session_us\x18\xa0j \x01(\x03R\x10refusedSessionUs\x12&\n" +
 	"\x0eorphans_before\x18\xa8\n" +
 	" \x01(\x04R\rorphansBefore\x12\x17\n" +
 	"\x06server\x18\xe2\t \x01(\tR\x06server\x12\x1c\n" +
@@ -8086,7 +8316,7 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\aSpanRow\x12\x12\n" +
 	"\x04span\x18\x01 \x01(\x04R\x04span\x12\x12\n" +
 	"\x04owed\x18\x02 \x01(\x03R\x04owed\x12\x14\n" +
-	"\x05first\x18\x03 \x01(\x04R\x05first\"\xa3\x02\n" +
+	"\x05first\x18\x03 \x01(\x04R\x05first\"\xce\x02\n" +
 	"\bRelayRow\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\x06R\agateway\x12\x1d\n" +
 	"\n" +
@@ -8096,7 +8326,8 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\adetours\x18\x04 \x03(\v2\x13.sluice.wire.DetourR\adetours\x12\x13\n" +
 	"\x04sick\x18\xfe\b \x01(\bR\x04sick\x12!\n" +
 	"\vunreachable\x18\xec@ \x03(\tR\vunreachable\x12/\n" +
-	"\avouched\x18\x90N \x01(\v2\x14.sluice.wire.VouchedR\avouched\"<\n" +
+	"\avouched\x18\x90N \x01(\v2\x14.sluice.wire.VouchedR\avouched\x12)\n" +
+	"\x05trips\x18\xe8k \x01(\v2\x12.sluice.wire.TripsR\x05trips\"<\n" +
 	"\aVouched\x12\x16\n" +
 	"\x06tokens\x18\x01 \x03(\x06R\x06tokens\x12\x19\n" +
 	"\arefused\x18\x88Y \x01(\bR\arefused\"8\n" +
@@ -8167,7 +8398,7 @@ func file_internal_transport_wire_state_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_transport_wire_state_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_transport_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 77)
+var file_internal_transport_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 78)
 var file_internal_transport_wire_state_proto_goTypes = []any{
 	(Turn_Phase)(0),              // 0: sluice.wire.Turn.Phase
 	(Promise_Stage)(0),           // 1: sluice.wire.Promise.Stage
@@ -8189,186 +8420,190 @@ var file_internal_transport_wire_state_proto_goTypes = []any{
 	(*WorkflowNameRow)(nil),      // 17: sluice.wire.WorkflowNameRow
 	(*Window)(nil),               // 18: sluice.wire.Window
 	(*PaceRow)(nil),              // 19: sluice.wire.PaceRow
-	(*LaneWindow)(nil),           // 20: sluice.wire.LaneWindow
-	(*QueueingRow)(nil),          // 21: sluice.wire.QueueingRow
-	(*TraceRow)(nil),             // 22: sluice.wire.TraceRow
-	(*UndoneCall)(nil),           // 23: sluice.wire.UndoneCall
-	(*CoverRow)(nil),             // 24: sluice.wire.CoverRow
-	(*Cover)(nil),                // 25: sluice.wire.Cover
-	(*UndoCountRow)(nil),         // 26: sluice.wire.UndoCountRow
-	(*BlobRow)(nil),              // 27: sluice.wire.BlobRow
-	(*ClaimsRow)(nil),            // 28: sluice.wire.ClaimsRow
-	(*WideRestRow)(nil),          // 29: sluice.wire.WideRestRow
-	(*ReadQueueRow)(nil),         // 30: sluice.wire.ReadQueueRow
-	(*ApprovalRow)(nil),          // 31: sluice.wire.ApprovalRow
-	(*Turn)(nil),                 // 32: sluice.wire.Turn
-	(*RestRow)(nil),              // 33: sluice.wire.RestRow
-	(*ExpiredRow)(nil),           // 34: sluice.wire.ExpiredRow
-	(*ExpiredRequest)(nil),       // 35: sluice.wire.ExpiredRequest
-	(*Obstacle)(nil),             // 36: sluice.wire.Obstacle
-	(*DecisionsRow)(nil),         // 37: sluice.wire.DecisionsRow
-	(*BalanceUseRow)(nil),        // 38: sluice.wire.BalanceUseRow
-	(*ContradictionsRow)(nil),    // 39: sluice.wire.ContradictionsRow
-	(*PendingIntent)(nil),        // 40: sluice.wire.PendingIntent
-	(*Promise)(nil),              // 41: sluice.wire.Promise
-	(*PhaseRow)(nil),             // 42: sluice.wire.PhaseRow
-	(*CalleeRow)(nil),            // 43: sluice.wire.CalleeRow
-	(*LaneRow)(nil),              // 44: sluice.wire.LaneRow
-	(*AwaitedParticipant)(nil),   // 45: sluice.wire.AwaitedParticipant
-	(*RetryState)(nil),           // 46: sluice.wire.RetryState
-	(*ApprovalRequest)(nil),      // 47: sluice.wire.ApprovalRequest
-	(*Claim)(nil),                // 48: sluice.wire.Claim
-	(*Wait)(nil),                 // 49: sluice.wire.Wait
-	(*ResourceRow)(nil),          // 50: sluice.wire.ResourceRow
-	(*ResourcesRow)(nil),         // 51: sluice.wire.ResourcesRow
-	(*NarrowedRow)(nil),          // 52: sluice.wire.NarrowedRow
-	(*IndexRow)(nil),             // 53: sluice.wire.IndexRow
-	(*OrderingKeyRow)(nil),       // 54: sluice.wire.OrderingKeyRow
-	(*BalanceTracker)(nil),       // 55: sluice.wire.BalanceTracker
-	(*Reconciliation)(nil),       // 56: sluice.wire.Reconciliation
-	(*Unchanged)(nil),            // 57: sluice.wire.Unchanged
-	(*Reading)(nil),              // 58: sluice.wire.Reading
-	(*OutcomeRow)(nil),           // 59: sluice.wire.OutcomeRow
-	(*UnconfirmedRow)(nil),       // 60: sluice.wire.UnconfirmedRow
-	(*Pointer)(nil),              // 61: sluice.wire.Pointer
-	(*ServiceRow)(nil),           // 62: sluice.wire.ServiceRow
-	(*JobRow)(nil),               // 63: sluice.wire.JobRow
-	(*PostponedRow)(nil),         // 64: sluice.wire.PostponedRow
-	(*LingeringRow)(nil),         // 65: sluice.wire.LingeringRow
-	(*SpanRow)(nil),              // 66: sluice.wire.SpanRow
-	(*RelayRow)(nil),             // 67: sluice.wire.RelayRow
-	(*Vouched)(nil),              // 68: sluice.wire.Vouched
-	(*Detour)(nil),               // 69: sluice.wire.Detour
-	(*GivenUpRow)(nil),           // 70: sluice.wire.GivenUpRow
-	(*RateRow)(nil),              // 71: sluice.wire.RateRow
-	(*Shutout)(nil),              // 72: sluice.wire.Shutout
-	(*ShelfRow)(nil),             // 73: sluice.wire.ShelfRow
-	(*ShelfPlaceRow)(nil),        // 74: sluice.wire.ShelfPlaceRow
-	(*Watermark)(nil),            // 75: sluice.wire.Watermark
-	(*PhaseRow_Use)(nil),         // 76: sluice.wire.PhaseRow.Use
-	(*UnconfirmedRow_Write)(nil), // 77: sluice.wire.UnconfirmedRow.Write
-	(*UnconfirmedRow_Child)(nil), // 78: sluice.wire.UnconfirmedRow.Child
-	(*Identity)(nil),             // 79: sluice.wire.Identity
-	(*Settings)(nil),             // 80: sluice.wire.Settings
-	(*Mark)(nil),                 // 81: sluice.wire.Mark
-	(*api.Resolution)(nil),       // 82: sluice.v1.Resolution
-	(*LostPromises)(nil),         // 83: sluice.wire.LostPromises
-	(*ErasingTools)(nil),         // 84: sluice.wire.ErasingTools
-	(*Digest)(nil),               // 85: sluice.wire.Digest
-	(*Attempt)(nil),              // 86: sluice.wire.Attempt
-	(*Standing)(nil),             // 87: sluice.wire.Standing
-	(api.Submission_State)(0),    // 88: sluice.v1.Submission.State
-	(api.Priority)(0),            // 89: sluice.v1.Priority
-	(*api.Question)(nil),         // 90: sluice.v1.Question
-	(api.After)(0),               // 91: sluice.v1.After
-	(*Signal)(nil),               // 92: sluice.wire.Signal
-	(*api.Offer)(nil),            // 93: sluice.v1.Offer
-	(*Told)(nil),                 // 94: sluice.wire.Told
-	(PendingCall_IdRule)(0),      // 95: sluice.wire.PendingCall.IdRule
-	(*BuriedRead)(nil),           // 96: sluice.wire.BuriedRead
-	(*api.Ending)(nil),           // 97: sluice.v1.Ending
-	(*api.ApprovalDecision)(nil), // 98: sluice.v1.ApprovalDecision
-	(*Payload)(nil),              // 99: sluice.wire.Payload
-	(*Base)(nil),                 // 100: sluice.wire.Base
-	(*Watched)(nil),              // 101: sluice.wire.Watched
-	(*api.Error)(nil),            // 102: sluice.v1.Error
-	(*Verdict)(nil),              // 103: sluice.wire.Verdict
-	(*ParticipantMark)(nil),      // 104: sluice.wire.ParticipantMark
-	(*Ask)(nil),                  // 105: sluice.wire.Ask
-	(*Op)(nil),                   // 106: sluice.wire.Op
-	(*Command)(nil),              // 107: sluice.wire.Command
-	(*api.Outcome)(nil),          // 108: sluice.v1.Outcome
-	(*Confirmed)(nil),            // 109: sluice.wire.Confirmed
-	(*Effect)(nil),               // 110: sluice.wire.Effect
-	(Result_Kind)(0),             // 111: sluice.wire.Result.Kind
-	(*Offers)(nil),               // 112: sluice.wire.Offers
+	(*SealWindow)(nil),           // 20: sluice.wire.SealWindow
+	(*LaneWindow)(nil),           // 21: sluice.wire.LaneWindow
+	(*QueueingRow)(nil),          // 22: sluice.wire.QueueingRow
+	(*TraceRow)(nil),             // 23: sluice.wire.TraceRow
+	(*UndoneCall)(nil),           // 24: sluice.wire.UndoneCall
+	(*CoverRow)(nil),             // 25: sluice.wire.CoverRow
+	(*Cover)(nil),                // 26: sluice.wire.Cover
+	(*UndoCountRow)(nil),         // 27: sluice.wire.UndoCountRow
+	(*BlobRow)(nil),              // 28: sluice.wire.BlobRow
+	(*ClaimsRow)(nil),            // 29: sluice.wire.ClaimsRow
+	(*WideRestRow)(nil),          // 30: sluice.wire.WideRestRow
+	(*ReadQueueRow)(nil),         // 31: sluice.wire.ReadQueueRow
+	(*ApprovalRow)(nil),          // 32: sluice.wire.ApprovalRow
+	(*Turn)(nil),                 // 33: sluice.wire.Turn
+	(*RestRow)(nil),              // 34: sluice.wire.RestRow
+	(*ExpiredRow)(nil),           // 35: sluice.wire.ExpiredRow
+	(*ExpiredRequest)(nil),       // 36: sluice.wire.ExpiredRequest
+	(*Obstacle)(nil),             // 37: sluice.wire.Obstacle
+	(*DecisionsRow)(nil),         // 38: sluice.wire.DecisionsRow
+	(*BalanceUseRow)(nil),        // 39: sluice.wire.BalanceUseRow
+	(*ContradictionsRow)(nil),    // 40: sluice.wire.ContradictionsRow
+	(*PendingIntent)(nil),        // 41: sluice.wire.PendingIntent
+	(*Promise)(nil),              // 42: sluice.wire.Promise
+	(*PhaseRow)(nil),             // 43: sluice.wire.PhaseRow
+	(*CalleeRow)(nil),            // 44: sluice.wire.CalleeRow
+	(*LaneRow)(nil),              // 45: sluice.wire.LaneRow
+	(*AwaitedParticipant)(nil),   // 46: sluice.wire.AwaitedParticipant
+	(*RetryState)(nil),           // 47: sluice.wire.RetryState
+	(*ApprovalRequest)(nil),      // 48: sluice.wire.ApprovalRequest
+	(*Claim)(nil),                // 49: sluice.wire.Claim
+	(*Wait)(nil),                 // 50: sluice.wire.Wait
+	(*ResourceRow)(nil),          // 51: sluice.wire.ResourceRow
+	(*ResourcesRow)(nil),         // 52: sluice.wire.ResourcesRow
+	(*NarrowedRow)(nil),          // 53: sluice.wire.NarrowedRow
+	(*IndexRow)(nil),             // 54: sluice.wire.IndexRow
+	(*OrderingKeyRow)(nil),       // 55: sluice.wire.OrderingKeyRow
+	(*BalanceTracker)(nil),       // 56: sluice.wire.BalanceTracker
+	(*Reconciliation)(nil),       // 57: sluice.wire.Reconciliation
+	(*Unchanged)(nil),            // 58: sluice.wire.Unchanged
+	(*Reading)(nil),              // 59: sluice.wire.Reading
+	(*OutcomeRow)(nil),           // 60: sluice.wire.OutcomeRow
+	(*UnconfirmedRow)(nil),       // 61: sluice.wire.UnconfirmedRow
+	(*Pointer)(nil),              // 62: sluice.wire.Pointer
+	(*ServiceRow)(nil),           // 63: sluice.wire.ServiceRow
+	(*JobRow)(nil),               // 64: sluice.wire.JobRow
+	(*PostponedRow)(nil),         // 65: sluice.wire.PostponedRow
+	(*LingeringRow)(nil),         // 66: sluice.wire.LingeringRow
+	(*SpanRow)(nil),              // 67: sluice.wire.SpanRow
+	(*RelayRow)(nil),             // 68: sluice.wire.RelayRow
+	(*Vouched)(nil),              // 69: sluice.wire.Vouched
+	(*Detour)(nil),               // 70: sluice.wire.Detour
+	(*GivenUpRow)(nil),           // 71: sluice.wire.GivenUpRow
+	(*RateRow)(nil),              // 72: sluice.wire.RateRow
+	(*Shutout)(nil),              // 73: sluice.wire.Shutout
+	(*ShelfRow)(nil),             // 74: sluice.wire.ShelfRow
+	(*ShelfPlaceRow)(nil),        // 75: sluice.wire.ShelfPlaceRow
+	(*Watermark)(nil),            // 76: sluice.wire.Watermark
+	(*PhaseRow_Use)(nil),         // 77: sluice.wire.PhaseRow.Use
+	(*UnconfirmedRow_Write)(nil), // 78: sluice.wire.UnconfirmedRow.Write
+	(*UnconfirmedRow_Child)(nil), // 79: sluice.wire.UnconfirmedRow.Child
+	(*Identity)(nil),             // 80: sluice.wire.Identity
+	(*Settings)(nil),             // 81: sluice.wire.Settings
+	(*Mark)(nil),                 // 82: sluice.wire.Mark
+	(*api.Resolution)(nil),       // 83: sluice.v1.Resolution
+	(*LostPromises)(nil),         // 84: sluice.wire.LostPromises
+	(*ErasingTools)(nil),         // 85: sluice.wire.ErasingTools
+	(*Digest)(nil),               // 86: sluice.wire.Digest
+	(*Attempt)(nil),              // 87: sluice.wire.Attempt
+	(*Standing)(nil),             // 88: sluice.wire.Standing
+	(api.Submission_State)(0),    // 89: sluice.v1.Submission.State
+	(api.Priority)(0),            // 90: sluice.v1.Priority
+	(*api.Question)(nil),         // 91: sluice.v1.Question
+	(api.After)(0),               // 92: sluice.v1.After
+	(*Signal)(nil),               // 93: sluice.wire.Signal
+	(*api.Offer)(nil),            // 94: sluice.v1.Offer
+	(*Told)(nil),                 // 95: sluice.wire.Told
+	(PendingCall_IdRule)(0),      // 96: sluice.wire.PendingCall.IdRule
+	(*BuriedRead)(nil),           // 97: sluice.wire.BuriedRead
+	(*api.Ending)(nil),           // 98: sluice.v1.Ending
+	(*api.ApprovalDecision)(nil), // 99: sluice.v1.ApprovalDecision
+	(*Payload)(nil),              // 100: sluice.wire.Payload
+	(*Base)(nil),                 // 101: sluice.wire.Base
+	(*Watched)(nil),              // 102: sluice.wire.Watched
+	(*api.Error)(nil),            // 103: sluice.v1.Error
+	(*Verdict)(nil),              // 104: sluice.wire.Verdict
+	(*ParticipantMark)(nil),      // 105: sluice.wire.ParticipantMark
+	(*Ask)(nil),                  // 106: sluice.wire.Ask
+	(*Op)(nil),                   // 107: sluice.wire.Op
+	(*Command)(nil),              // 108: sluice.wire.Command
+	(*api.Outcome)(nil),          // 109: sluice.v1.Outcome
+	(*Confirmed)(nil),            // 110: sluice.wire.Confirmed
+	(*Effect)(nil),               // 111: sluice.wire.Effect
+	(Result_Kind)(0),             // 112: sluice.wire.Result.Kind
+	(*Offers)(nil),               // 113: sluice.wire.Offers
+	(*Trips)(nil),                // 114: sluice.wire.Trips
 }
 var file_internal_transport_wire_state_proto_depIdxs = []int32{
-	79,  // 0: sluice.wire.ClusterRow.identity:type_name -> sluice.wire.Identity
-	75,  // 1: sluice.wire.ClusterRow.restored:type_name -> sluice.wire.Watermark
-	80,  // 2: sluice.wire.ClusterRow.settings:type_name -> sluice.wire.Settings
-	81,  // 3: sluice.wire.ClusterRow.past_leaderships:type_name -> sluice.wire.Mark
-	82,  // 4: sluice.wire.ClusterRow.resolutions:type_name -> sluice.v1.Resolution
-	83,  // 5: sluice.wire.ClusterRow.lost_promises:type_name -> sluice.wire.LostPromises
-	84,  // 6: sluice.wire.ClusterRow.erasing_tools:type_name -> sluice.wire.ErasingTools
-	85,  // 7: sluice.wire.ClusterRow.digest:type_name -> sluice.wire.Digest
+	80,  // 0: sluice.wire.ClusterRow.identity:type_name -> sluice.wire.Identity
+	76,  // 1: sluice.wire.ClusterRow.restored:type_name -> sluice.wire.Watermark
+	81,  // 2: sluice.wire.ClusterRow.settings:type_name -> sluice.wire.Settings
+	82,  // 3: sluice.wire.ClusterRow.past_leaderships:type_name -> sluice.wire.Mark
+	83,  // 4: sluice.wire.ClusterRow.resolutions:type_name -> sluice.v1.Resolution
+	84,  // 5: sluice.wire.ClusterRow.lost_promises:type_name -> sluice.wire.LostPromises
+	85,  // 6: sluice.wire.ClusterRow.erasing_tools:type_name -> sluice.wire.ErasingTools
+	86,  // 7: sluice.wire.ClusterRow.digest:type_name -> sluice.wire.Digest
 	13,  // 8: sluice.wire.ClusterRow.unclaimed:type_name -> sluice.wire.Unclaimed
 	4,   // 9: sluice.wire.WaitingListsRow.lists:type_name -> sluice.wire.WaitingList
 	5,   // 10: sluice.wire.WaitingList.places:type_name -> sluice.wire.Place
-	86,  // 11: sluice.wire.AttemptRow.id:type_name -> sluice.wire.Attempt
-	49,  // 12: sluice.wire.AttemptRow.waits:type_name -> sluice.wire.Wait
-	87,  // 13: sluice.wire.AttemptRow.standing:type_name -> sluice.wire.Standing
-	88,  // 14: sluice.wire.SubmissionRow.state:type_name -> sluice.v1.Submission.State
-	89,  // 15: sluice.wire.SubmissionRow.priority:type_name -> sluice.v1.Priority
-	36,  // 16: sluice.wire.SubmissionRow.obstacle:type_name -> sluice.wire.Obstacle
-	90,  // 17: sluice.wire.SubmissionRow.question:type_name -> sluice.v1.Question
+	87,  // 11: sluice.wire.AttemptRow.id:type_name -> sluice.wire.Attempt
+	50,  // 12: sluice.wire.AttemptRow.waits:type_name -> sluice.wire.Wait
+	88,  // 13: sluice.wire.AttemptRow.standing:type_name -> sluice.wire.Standing
+	89,  // 14: sluice.wire.SubmissionRow.state:type_name -> sluice.v1.Submission.State
+	90,  // 15: sluice.wire.SubmissionRow.priority:type_name -> sluice.v1.Priority
+	37,  // 16: sluice.wire.SubmissionRow.obstacle:type_name -> sluice.wire.Obstacle
+	91,  // 17: sluice.wire.SubmissionRow.question:type_name -> sluice.v1.Question
 	15,  // 18: sluice.wire.SubmissionRow.watchers:type_name -> sluice.wire.Waiter
 	11,  // 19: sluice.wire.SubmissionRow.stage:type_name -> sluice.wire.Stage
 	14,  // 20: sluice.wire.SubmissionRow.joins:type_name -> sluice.wire.Listener
-	91,  // 21: sluice.wire.Stage.after:type_name -> sluice.v1.After
-	92,  // 22: sluice.wire.UnclaimedRow.signal:type_name -> sluice.wire.Signal
+	92,  // 21: sluice.wire.Stage.after:type_name -> sluice.v1.After
+	93,  // 22: sluice.wire.UnclaimedRow.signal:type_name -> sluice.wire.Signal
 	15,  // 23: sluice.wire.TakerRow.waiter:type_name -> sluice.wire.Waiter
-	93,  // 24: sluice.wire.TakerRow.offers:type_name -> sluice.v1.Offer
+	94,  // 24: sluice.wire.TakerRow.offers:type_name -> sluice.v1.Offer
 	18,  // 25: sluice.wire.PaceRow.window:type_name -> sluice.wire.Window
-	20,  // 26: sluice.wire.PaceRow.lanes:type_name -> sluice.wire.LaneWindow
-	18,  // 27: sluice.wire.LaneWindow.window:type_name -> sluice.wire.Window
-	94,  // 28: sluice.wire.TraceRow.known:type_name -> sluice.wire.Told
-	23,  // 29: sluice.wire.TraceRow.undone:type_name -> sluice.wire.UndoneCall
-	95,  // 30: sluice.wire.UndoneCall.id_rule:type_name -> sluice.wire.PendingCall.IdRule
-	25,  // 31: sluice.wire.CoverRow.covers:type_name -> sluice.wire.Cover
-	25,  // 32: sluice.wire.CoverRow.changes:type_name -> sluice.wire.Cover
-	96,  // 33: sluice.wire.BlobRow.buried_reads:type_name -> sluice.wire.BuriedRead
-	97,  // 34: sluice.wire.BlobRow.ending:type_name -> sluice.v1.Ending
-	14,  // 35: sluice.wire.BlobRow.listener:type_name -> sluice.wire.Listener
-	48,  // 36: sluice.wire.ClaimsRow.scope:type_name -> sluice.wire.Claim
-	48,  // 37: sluice.wire.ClaimsRow.claims:type_name -> sluice.wire.Claim
-	57,  // 38: sluice.wire.ClaimsRow.horizons:type_name -> sluice.wire.Unchanged
-	47,  // 39: sluice.wire.ApprovalRow.request:type_name -> sluice.wire.ApprovalRequest
-	98,  // 40: sluice.wire.ApprovalRow.yes:type_name -> sluice.v1.ApprovalDecision
-	57,  // 41: sluice.wire.ApprovalRow.unchanged:type_name -> sluice.wire.Unchanged
-	32,  // 42: sluice.wire.ApprovalRow.turn:type_name -> sluice.wire.Turn
-	35,  // 43: sluice.wire.ApprovalRow.unused:type_name -> sluice.wire.ExpiredRequest
-	0,   // 44: sluice.wire.Turn.phase:type_name -> sluice.wire.Turn.Phase
-	35,  // 45: sluice.wire.ExpiredRow.requests:type_name -> sluice.wire.ExpiredRequest
-	98,  // 46: sluice.wire.ExpiredRequest.yes:type_name -> sluice.v1.ApprovalDecision
-	99,  // 47: sluice.wire.Obstacle.read:type_name -> sluice.wire.Payload
-	98,  // 48: sluice.wire.DecisionsRow.decisions:type_name -> sluice.v1.ApprovalDecision
-	58,  // 49: sluice.wire.BalanceUseRow.readings:type_name -> sluice.wire.Reading
-	100, // 50: sluice.wire.BalanceUseRow.last_balance:type_name -> sluice.wire.Base
-	101, // 51: sluice.wire.BalanceUseRow.watched:type_name -> sluice.wire.Watched
-	102, // 52: sluice.wire.PendingIntent.revoked:type_name -> sluice.v1.Error
-	49,  // 53: sluice.wire.PendingIntent.deferred:type_name -> sluice.wire.Wait
-	103, // 54: sluice.wire.PendingIntent.held:type_name -> sluice.wire.Verdict
-	41,  // 55: sluice.wire.PendingIntent.promise:type_name -> sluice.wire.Promise
-	1,   // 56: sluice.wire.Promise.stage:type_name -> sluice.wire.Promise.Stage
-	103, // 57: sluice.wire.Promise.verdict:type_name -> sluice.wire.Verdict
-	76,  // 58: sluice.wire.PhaseRow.uses:type_name -> sluice.wire.PhaseRow.Use
-	45,  // 59: sluice.wire.LaneRow.awaited:type_name -> sluice.wire.AwaitedParticipant
-	104, // 60: sluice.wire.LaneRow.written:type_name -> sluice.wire.ParticipantMark
-	105, // 61: sluice.wire.ApprovalRequest.ask:type_name -> sluice.wire.Ask
-	106, // 62: sluice.wire.Claim.answers:type_name -> sluice.wire.Op
-	107, // 63: sluice.wire.Wait.command:type_name -> sluice.wire.Command
-	56,  // 64: sluice.wire.BalanceTracker.running:type_name -> sluice.wire.Reconciliation
-	108, // 65: sluice.wire.OutcomeRow.outcome:type_name -> sluice.v1.Outcome
-	46,  // 66: sluice.wire.OutcomeRow.retry_state:type_name -> sluice.wire.RetryState
-	109, // 67: sluice.wire.OutcomeRow.mark_statement:type_name -> sluice.wire.Confirmed
-	22,  // 68: sluice.wire.OutcomeRow.trace:type_name -> sluice.wire.TraceRow
-	59,  // 69: sluice.wire.UnconfirmedRow.commit:type_name -> sluice.wire.OutcomeRow
-	108, // 70: sluice.wire.UnconfirmedRow.withheld:type_name -> sluice.v1.Outcome
-	77,  // 71: sluice.wire.UnconfirmedRow.writes:type_name -> sluice.wire.UnconfirmedRow.Write
-	14,  // 72: sluice.wire.UnconfirmedRow.joins:type_name -> sluice.wire.Listener
-	78,  // 73: sluice.wire.UnconfirmedRow.children:type_name -> sluice.wire.UnconfirmedRow.Child
-	110, // 74: sluice.wire.LingeringRow.purchase:type_name -> sluice.wire.Effect
-	111, // 75: sluice.wire.LingeringRow.result:type_name -> sluice.wire.Result.Kind
-	112, // 76: sluice.wire.RelayRow.offers:type_name -> sluice.wire.Offers
-	69,  // 77: sluice.wire.RelayRow.detours:type_name -> sluice.wire.Detour
-	68,  // 78: sluice.wire.RelayRow.vouched:type_name -> sluice.wire.Vouched
-	72,  // 79: sluice.wire.RateRow.shutouts:type_name -> sluice.wire.Shutout
-	80,  // [80:80] is the sub-list for method output_type
-	80,  // [80:80] is the sub-list for method input_type
-	80,  // [80:80] is the sub-list for extension type_name
-	80,  // [80:80] is the sub-list for extension extendee
-	0,   // [0:80] is the sub-list for field type_name
+	21,  // 26: sluice.wire.PaceRow.lanes:type_name -> sluice.wire.LaneWindow
+	20,  // 27: sluice.wire.PaceRow.seals:type_name -> sluice.wire.SealWindow
+	18,  // 28: sluice.wire.LaneWindow.window:type_name -> sluice.wire.Window
+	95,  // 29: sluice.wire.TraceRow.known:type_name -> sluice.wire.Told
+	24,  // 30: sluice.wire.TraceRow.undone:type_name -> sluice.wire.UndoneCall
+	96,  // 31: sluice.wire.UndoneCall.id_rule:type_name -> sluice.wire.PendingCall.IdRule
+	26,  // 32: sluice.wire.CoverRow.covers:type_name -> sluice.wire.Cover
+	26,  // 33: sluice.wire.CoverRow.changes:type_name -> sluice.wire.Cover
+	97,  // 34: sluice.wire.BlobRow.buried_reads:type_name -> sluice.wire.BuriedRead
+	98,  // 35: sluice.wire.BlobRow.ending:type_name -> sluice.v1.Ending
+	14,  // 36: sluice.wire.BlobRow.listener:type_name -> sluice.wire.Listener
+	49,  // 37: sluice.wire.ClaimsRow.scope:type_name -> sluice.wire.Claim
+	49,  // 38: sluice.wire.ClaimsRow.claims:type_name -> sluice.wire.Claim
+	58,  // 39: sluice.wire.ClaimsRow.horizons:type_name -> sluice.wire.Unchanged
+	48,  // 40: sluice.wire.ApprovalRow.request:type_name -> sluice.wire.ApprovalRequest
+	99,  // 41: sluice.wire.ApprovalRow.yes:type_name -> sluice.v1.ApprovalDecision
+	58,  // 42: sluice.wire.ApprovalRow.unchanged:type_name -> sluice.wire.Unchanged
+	33,  // 43: sluice.wire.ApprovalRow.turn:type_name -> sluice.wire.Turn
+	36,  // 44: sluice.wire.ApprovalRow.unused:type_name -> sluice.wire.ExpiredRequest
+	0,   // 45: sluice.wire.Turn.phase:type_name -> sluice.wire.Turn.Phase
+	36,  // 46: sluice.wire.ExpiredRow.requests:type_name -> sluice.wire.ExpiredRequest
+	99,  // 47: sluice.wire.ExpiredRequest.yes:type_name -> sluice.v1.ApprovalDecision
+	100, // 48: sluice.wire.Obstacle.read:type_name -> sluice.wire.Payload
+	99,  // 49: sluice.wire.DecisionsRow.decisions:type_name -> sluice.v1.ApprovalDecision
+	59,  // 50: sluice.wire.BalanceUseRow.readings:type_name -> sluice.wire.Reading
+	101, // 51: sluice.wire.BalanceUseRow.last_balance:type_name -> sluice.wire.Base
+	102, // 52: sluice.wire.BalanceUseRow.watched:type_name -> sluice.wire.Watched
+	103, // 53: sluice.wire.PendingIntent.revoked:type_name -> sluice.v1.Error
+	50,  // 54: sluice.wire.PendingIntent.deferred:type_name -> sluice.wire.Wait
+	104, // 55: sluice.wire.PendingIntent.held:type_name -> sluice.wire.Verdict
+	42,  // 56: sluice.wire.PendingIntent.promise:type_name -> sluice.wire.Promise
+	1,   // 57: sluice.wire.Promise.stage:type_name -> sluice.wire.Promise.Stage
+	104, // 58: sluice.wire.Promise.verdict:type_name -> sluice.wire.Verdict
+	77,  // 59: sluice.wire.PhaseRow.uses:type_name -> sluice.wire.PhaseRow.Use
+	46,  // 60: sluice.wire.LaneRow.awaited:type_name -> sluice.wire.AwaitedParticipant
+	105, // 61: sluice.wire.LaneRow.written:type_name -> sluice.wire.ParticipantMark
+	106, // 62: sluice.wire.ApprovalRequest.ask:type_name -> sluice.wire.Ask
+	107, // 63: sluice.wire.Claim.answers:type_name -> sluice.wire.Op
+	108, // 64: sluice.wire.Wait.command:type_name -> sluice.wire.Command
+	57,  // 65: sluice.wire.BalanceTracker.running:type_name -> sluice.wire.Reconciliation
+	109, // 66: sluice.wire.OutcomeRow.outcome:type_name -> sluice.v1.Outcome
+	47,  // 67: sluice.wire.OutcomeRow.retry_state:type_name -> sluice.wire.RetryState
+	110, // 68: sluice.wire.OutcomeRow.mark_statement:type_name -> sluice.wire.Confirmed
+	23,  // 69: sluice.wire.OutcomeRow.trace:type_name -> sluice.wire.TraceRow
+	60,  // 70: sluice.wire.UnconfirmedRow.commit:type_name -> sluice.wire.OutcomeRow
+	109, // 71: sluice.wire.UnconfirmedRow.withheld:type_name -> sluice.v1.Outcome
+	78,  // 72: sluice.wire.UnconfirmedRow.writes:type_name -> sluice.wire.UnconfirmedRow.Write
+	14,  // 73: sluice.wire.UnconfirmedRow.joins:type_name -> sluice.wire.Listener
+	79,  // 74: sluice.wire.UnconfirmedRow.children:type_name -> sluice.wire.UnconfirmedRow.Child
+	111, // 75: sluice.wire.LingeringRow.purchase:type_name -> sluice.wire.Effect
+	112, // 76: sluice.wire.LingeringRow.result:type_name -> sluice.wire.Result.Kind
+	113, // 77: sluice.wire.RelayRow.offers:type_name -> sluice.wire.Offers
+	70,  // 78: sluice.wire.RelayRow.detours:type_name -> sluice.wire.Detour
+	69,  // 79: sluice.wire.RelayRow.vouched:type_name -> sluice.wire.Vouched
+	114, // 80: sluice.wire.RelayRow.trips:type_name -> sluice.wire.Trips
+	73,  // 81: sluice.wire.RateRow.shutouts:type_name -> sluice.wire.Shutout
+	82,  // [82:82] is the sub-list for method output_type
+	82,  // [82:82] is the sub-list for method input_type
+	82,  // [82:82] is the sub-list for extension type_name
+	82,  // [82:82] is the sub-list for extension extendee
+	0,   // [0:82] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_wire_state_proto_init() }
@@ -8379,15 +8614,15 @@ func file_internal_transport_wire_state_proto_init() {
 	file_internal_transport_wire_log_proto_init()
 	file_internal_transport_wire_lost_proto_init()
 	file_internal_transport_wire_promise_proto_init()
-	file_internal_transport_wire_state_proto_msgTypes[47].OneofWrappers = []any{}
-	file_internal_transport_wire_state_proto_msgTypes[53].OneofWrappers = []any{}
+	file_internal_transport_wire_state_proto_msgTypes[48].OneofWrappers = []any{}
+	file_internal_transport_wire_state_proto_msgTypes[54].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_transport_wire_state_proto_rawDesc), len(file_internal_transport_wire_state_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   77,
+			NumMessages:   78,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -509,6 +509,11 @@ func (m *OverflowRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Spare != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Spare))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.BusyUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BusyUs))
 		i--
@@ -1967,6 +1972,21 @@ func (m *Window) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Overfull {
+		i--
+		if m.Overfull {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
+	}
+	if m.Carried != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Carried))
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.Held {
 		i--
 		if m.Held {
@@ -2045,6 +2065,26 @@ func (m *PaceRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Queued {
+		i--
+		if m.Queued {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.Seals != nil {
+		size, err := m.Seals.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2a
+	}
 	if len(m.Lanes) > 0 {
 		for iNdEx := len(m.Lanes) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Lanes[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2080,6 +2120,59 @@ func (m *PaceRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *SealWindow) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *SealWindow) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *SealWindow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LastLagUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastLagUs))
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.LagUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LagUs))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.PhaseUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PhaseUs))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.Size != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Size))
+		i--
+		dAtA[i] = 0x8
 	}
 	return len(dAtA) - i, nil
 }
@@ -2704,6 +2797,42 @@ func (m *ClaimsRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TicketsAhead != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TicketsAhead))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xbf
+		i--
+		dAtA[i] = 0xb8
+	}
+	if m.Misses != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Misses))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xbf
+		i--
+		dAtA[i] = 0xb0
+	}
+	if m.AfterTicket != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AfterTicket))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xbf
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.Ticket != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Ticket))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xbf
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.UnnamedRetries != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnnamedRetries))
@@ -3808,6 +3937,20 @@ func (m *Promise) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LateMade {
+		i--
+		if m.LateMade {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xc5
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.CalledUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CalledUs))
 		i--
@@ -4065,6 +4208,60 @@ func (m *LaneRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MovedNearerUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MovedNearerUs))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xde
+		i--
+		dAtA[i] = 0xd0
+	}
+	if m.MovesNearer != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MovesNearer))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xde
+		i--
+		dAtA[i] = 0xc8
+	}
+	if m.FarReports != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FarReports))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xde
+		i--
+		dAtA[i] = 0xc0
+	}
+	if m.RefusedSessionUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RefusedSessionUs))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xd2
+		i--
+		dAtA[i] = 0x80
+	}
+	if m.LoggedVerdicts != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LoggedVerdicts))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xb2
+		i--
+		dAtA[i] = 0xe8
+	}
+	if m.LoggedUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LoggedUs))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xb2
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.Contested != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Contested))
@@ -6345,6 +6542,20 @@ func (m *RelayRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Trips != nil {
+		size, err := m.Trips.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xde
+		i--
+		dAtA[i] = 0xc2
+	}
 	if m.Vouched != nil {
 		size, err := m.Vouched.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -7152,6 +7363,9 @@ func (m *OverflowRow) SizeVT() (n int) {
 	if m.BusyUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.BusyUs))
 	}
+	if m.Spare != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Spare))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7747,6 +7961,12 @@ func (m *Window) SizeVT() (n int) {
 	if m.Held {
 		n += 2
 	}
+	if m.Carried != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Carried))
+	}
+	if m.Overfull {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7772,6 +7992,35 @@ func (m *PaceRow) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Seals != nil {
+		l = m.Seals.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Queued {
+		n += 2
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *SealWindow) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Size != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Size))
+	}
+	if m.PhaseUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PhaseUs))
+	}
+	if m.LagUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LagUs))
+	}
+	if m.LastLagUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastLagUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8090,6 +8339,18 @@ func (m *ClaimsRow) SizeVT() (n int) {
 	}
 	if m.UnnamedRetries != 0 {
 		n += 3 + protohelpers.SizeOfVarint(uint64(m.UnnamedRetries))
+	}
+	if m.Ticket != 0 {
+		n += 3 + protohelpers.SizeOfVarint(uint64(m.Ticket))
+	}
+	if m.AfterTicket != 0 {
+		n += 3 + protohelpers.SizeOfVarint(uint64(m.AfterTicket))
+	}
+	if m.Misses != 0 {
+		n += 3 + protohelpers.SizeOfVarint(uint64(m.Misses))
+	}
+	if m.TicketsAhead != 0 {
+		n += 3 + protohelpers.SizeOfVarint(uint64(m.TicketsAhead))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8494,6 +8755,9 @@ func (m *Promise) SizeVT() (n int) {
 	if m.CalledUs != 0 {
 		n += 3 + protohelpers.SizeOfVarint(uint64(m.CalledUs))
 	}
+	if m.LateMade {
+		n += 4
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -8679,6 +8943,24 @@ func (m *LaneRow) SizeVT() (n int) {
 	}
 	if m.Contested != 0 {
 		n += 3 + protohelpers.SizeOfVarint(uint64(m.Contested))
+	}
+	if m.LoggedUs != 0 {
+		n += 3 + protohelpers.SizeOfVarint(uint64(m.LoggedUs))
+	}
+	if m.LoggedVerdicts != 0 {
+		n += 3 + protohelpers.SizeOfVarint(uint64(m.LoggedVerdicts))
+	}
+	if m.RefusedSessionUs != 0 {
+		n += 3 + protohelpers.SizeOfVarint(uint64(m.RefusedSessionUs))
+	}
+	if m.FarReports != 0 {
+		n += 3 + protohelpers.SizeOfVarint(uint64(m.FarReports))
+	}
+	if m.MovesNearer != 0 {
+		n += 3 + protohelpers.SizeOfVarint(uint64(m.MovesNearer))
+	}
+	if m.MovedNearerUs != 0 {
+		n += 3 + protohelpers.SizeOfVarint(uint64(m.MovedNearerUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9511,6 +9793,10 @@ func (m *RelayRow) SizeVT() (n int) {
 	}
 	if m.Vouched != nil {
 		l = m.Vouched.SizeVT()
+		n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Trips != nil {
+		l = m.Trips.SizeVT()
 		n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -10945,6 +11231,25 @@ func (m *OverflowRow) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.BusyUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Spare", wireType)
+			}
+			m.Spare = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Spare |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -14782,6 +15087,45 @@ func (m *Window) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Held = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Carried", wireType)
+			}
+			m.Carried = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Carried |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Overfull", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Overfull = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14974,6 +15318,189 @@ func (m *PaceRow) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Seals", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Seals == nil {
+				m.Seals = &SealWindow{}
+			}
+			if err := m.Seals.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Queued", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Queued = bool(v != 0)
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *SealWindow) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: SealWindow: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: SealWindow: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Size", wireType)
+			}
+			m.Size = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Size |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PhaseUs", wireType)
+			}
+			m.PhaseUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PhaseUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LagUs", wireType)
+			}
+			m.LagUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LagUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastLagUs", wireType)
+			}
+			m.LastLagUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastLagUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16890,6 +17417,82 @@ func (m *ClaimsRow) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UnnamedRetries |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13300:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Ticket", wireType)
+			}
+			m.Ticket = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Ticket |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13301:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AfterTicket", wireType)
+			}
+			m.AfterTicket = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AfterTicket |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13302:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Misses", wireType)
+			}
+			m.Misses = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Misses |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13303:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TicketsAhead", wireType)
+			}
+			m.TicketsAhead = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TicketsAhead |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -19381,6 +19984,26 @@ func (m *Promise) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 13400:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LateMade", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LateMade = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -20533,6 +21156,120 @@ func (m *LaneRow) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Contested |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13100:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LoggedUs", wireType)
+			}
+			m.LoggedUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LoggedUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13101:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LoggedVerdicts", wireType)
+			}
+			m.LoggedVerdicts = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LoggedVerdicts |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13600:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RefusedSessionUs", wireType)
+			}
+			m.RefusedSessionUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RefusedSessionUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13800:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FarReports", wireType)
+			}
+			m.FarReports = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FarReports |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13801:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MovesNearer", wireType)
+			}
+			m.MovesNearer = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MovesNearer |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13802:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MovedNearerUs", wireType)
+			}
+			m.MovedNearerUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MovedNearerUs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -25819,6 +26556,42 @@ func (m *RelayRow) UnmarshalVT(dAtA []byte) error {
 				m.Vouched = &Vouched{}
 			}
 			if err := m.Vouched.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 13800:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Trips", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Trips == nil {
+				m.Trips = &Trips{}
+			}
+			if err := m.Trips.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -9,45 +9,41 @@ import (
 )
 
 type arenas struct {
-	sint64s                   Arena[int64]
-	fixed64s                  Arena[uint64]
+	byteStrings               Arena[[]byte]
+	listsOfAPIOffer           Arena[*api.Offer]
+	listsOfAPIRecordSteps     Arena[*api.RecordSteps]
+	listsOfAPIRecordedStep    Arena[*api.RecordedStep]
+	listsOfChunk              Arena[*Chunk]
+	listsOfCommand            Arena[*Command]
+	listsOfRow                Arena[*Row]
+	listsOfVerdict            Arena[*Verdict]
+	listsOfWrite              Arena[*Write]
 	ofAPIGetSubmissionRequest Arena[api.GetSubmissionRequest]
 	ofAPIOffer                Arena[api.Offer]
 	ofAPIRecordSteps          Arena[api.RecordSteps]
 	ofAPIRecordedStep         Arena[api.RecordedStep]
 	ofAPISubmitRequest        Arena[api.SubmitRequest]
 	ofAPITake                 Arena[api.Take]
-	ofAccess                  Arena[Access]
-	ofAttempt                 Arena[Attempt]
-	ofBase                    Arena[Base]
 	ofBatch                   Arena[Batch]
 	ofChunk                   Arena[Chunk]
 	ofChunks                  Arena[Chunks]
-	ofCommand                 Arena[Command]
 	ofCommand_Chunks          Arena[Command_Chunks]
 	ofCommand_GatheredSteps   Arena[Command_GatheredSteps]
 	ofCommand_LogCall         Arena[Command_LogCall]
 	ofCommand_Report          Arena[Command_Report]
-	ofCommand_Seal            Arena[Command_Seal]
 	ofCommand_Submit          Arena[Command_Submit]
 	ofCommand_Take            Arena[Command_Take]
 	ofCommand_Verdicts        Arena[Command_Verdicts]
 	ofCommand_Watch           Arena[Command_Watch]
-	ofDecider                 Arena[Decider]
 	ofEffect                  Arena[Effect]
 	ofGatheredSteps           Arena[GatheredSteps]
-	ofHeld                    Arena[Held]
 	ofItem                    Arena[Item]
 	ofLinks                   Arena[Links]
 	ofLogCall                 Arena[LogCall]
-	ofLookup                  Arena[Lookup]
-	ofOp                      Arena[Op]
-	ofOpaqueRead              Arena[OpaqueRead]
 	ofPendingCall             Arena[PendingCall]
 	ofReport                  Arena[Report]
 	ofResult                  Arena[Result]
 	ofRow                     Arena[Row]
-	ofSeal                    Arena[Seal]
 	ofSubmit                  Arena[Submit]
 	ofTake                    Arena[Take]
 	ofVerdict                 Arena[Verdict]
@@ -56,45 +52,41 @@ type arenas struct {
 }
 
 func (a *arenas) reset() {
-	a.sint64s.Reset()
-	a.fixed64s.Reset()
+	a.byteStrings.Reset()
+	a.listsOfAPIOffer.Reset()
+	a.listsOfAPIRecordSteps.Reset()
+	a.listsOfAPIRecordedStep.Reset()
+	a.listsOfChunk.Reset()
+	a.listsOfCommand.Reset()
+	a.listsOfRow.Reset()
+	a.listsOfVerdict.Reset()
+	a.listsOfWrite.Reset()
 	a.ofAPIGetSubmissionRequest.Reset()
 	a.ofAPIOffer.Reset()
 	a.ofAPIRecordSteps.Reset()
 	a.ofAPIRecordedStep.Reset()
 	a.ofAPISubmitRequest.Reset()
 	a.ofAPITake.Reset()
-	a.ofAccess.Reset()
-	a.ofAttempt.Reset()
-	a.ofBase.Reset()
 	a.ofBatch.Reset()
 	a.ofChunk.Reset()
 	a.ofChunks.Reset()
-	a.ofCommand.Reset()
 	a.ofCommand_Chunks.Reset()
 	a.ofCommand_GatheredSteps.Reset()
 	a.ofCommand_LogCall.Reset()
 	a.ofCommand_Report.Reset()
-	a.ofCommand_Seal.Reset()
 	a.ofCommand_Submit.Reset()
 	a.ofCommand_Take.Reset()
 	a.ofCommand_Verdicts.Reset()
 	a.ofCommand_Watch.Reset()
-	a.ofDecider.Reset()
 	a.ofEffect.Reset()
 	a.ofGatheredSteps.Reset()
-	a.ofHeld.Reset()
 	a.ofItem.Reset()
 	a.ofLinks.Reset()
 	a.ofLogCall.Reset()
-	a.ofLookup.Reset()
-	a.ofOp.Reset()
-	a.ofOpaqueRead.Reset()
 	a.ofPendingCall.Reset()
 	a.ofReport.Reset()
 	a.ofResult.Reset()
 	a.ofRow.Reset()
-	a.ofSeal.Reset()
 	a.ofSubmit.Reset()
 	a.ofTake.Reset()
 	a.ofVerdict.Reset()
@@ -102,303 +94,88 @@ func (a *arenas) reset() {
 	a.ofWrite.Reset()
 }
 
-type keeper struct {
-	bytes             text
-	int64s            supply[int64]
-	listsOfAccess     supply[*Access]
-	listsOfHeld       supply[*Held]
-	listsOfOp         supply[*Op]
-	listsOfOpaqueRead supply[*OpaqueRead]
-	ofAccess          supply[Access]
-	ofBase            supply[Base]
-	ofDecider         supply[Decider]
-	ofHeld            supply[Held]
-	ofOp              supply[Op]
-	ofOpaqueRead      supply[OpaqueRead]
-	strings           supply[string]
+type sealArenas struct {
+	ofCommand         Arena[Command]
+	ofAttempt         Arena[Attempt]
+	ofLookup          Arena[Lookup]
+	ofCommand_Seal    Arena[Command_Seal]
+	ofSeal            Arena[Seal]
+	ofDecider         Arena[Decider]
+	ofAccess          Arena[Access]
+	ofBase            Arena[Base]
+	ofOp              Arena[Op]
+	ofOpaqueRead      Arena[OpaqueRead]
+	ofHeld            Arena[Held]
+	listsOfAccess     Arena[*Access]
+	listsOfOp         Arena[*Op]
+	listsOfOpaqueRead Arena[*OpaqueRead]
+	listsOfHeld       Arena[*Held]
+	strings           Arena[string]
+	int64s            Arena[int64]
+	uint64s           Arena[uint64]
 }
 
-func (k *keeper) makeRoom() {
-	k.bytes.makeRoom()
-	k.int64s.makeRoom()
-	k.listsOfAccess.makeRoom()
-	k.listsOfHeld.makeRoom()
-	k.listsOfOp.makeRoom()
-	k.listsOfOpaqueRead.makeRoom()
-	k.ofAccess.makeRoom()
-	k.ofBase.makeRoom()
-	k.ofDecider.makeRoom()
-	k.ofHeld.makeRoom()
-	k.ofOp.makeRoom()
-	k.ofOpaqueRead.makeRoom()
-	k.strings.makeRoom()
+func (a *sealArenas) reset() {
+	a.ofCommand.Reset()
+	a.ofAttempt.Reset()
+	a.ofLookup.Reset()
+	a.ofCommand_Seal.Reset()
+	a.ofSeal.Reset()
+	a.ofDecider.Reset()
+	a.ofAccess.Reset()
+	a.ofBase.Reset()
+	a.ofOp.Reset()
+	a.ofOpaqueRead.Reset()
+	a.ofHeld.Reset()
+	a.listsOfAccess.Reset()
+	a.listsOfOp.Reset()
+	a.listsOfOpaqueRead.Reset()
+	a.listsOfHeld.Reset()
+	a.strings.Reset()
+	a.int64s.Reset()
+	a.uint64s.Reset()
 }
 
-func (k *keeper) wipe() {
-	k.bytes.wipe()
-	k.int64s.wipe()
-	k.listsOfAccess.wipe()
-	k.listsOfHeld.wipe()
-	k.listsOfOp.wipe()
-	k.listsOfOpaqueRead.wipe()
-	k.ofAccess.wipe()
-	k.ofBase.wipe()
-	k.ofDecider.wipe()
-	k.ofHeld.wipe()
-	k.ofOp.wipe()
-	k.ofOpaqueRead.wipe()
-	k.strings.wipe()
+func (a *sealArenas) wipe() {
+	a.ofCommand.wipe()
+	a.ofAttempt.wipe()
+	a.ofLookup.wipe()
+	a.ofCommand_Seal.wipe()
+	a.ofSeal.wipe()
+	a.ofDecider.wipe()
+	a.ofAccess.wipe()
+	a.ofBase.wipe()
+	a.ofOp.wipe()
+	a.ofOpaqueRead.wipe()
+	a.ofHeld.wipe()
+	a.listsOfAccess.wipe()
+	a.listsOfOp.wipe()
+	a.listsOfOpaqueRead.wipe()
+	a.listsOfHeld.wipe()
+	a.strings.wipe()
+	a.int64s.wipe()
+	a.uint64s.wipe()
 }
 
-func (k *keeper) prefetch(trips *prefetch.Queue) {
-	k.bytes.prefetch(trips)
-	k.int64s.prefetch(trips)
-	k.listsOfAccess.prefetch(trips)
-	k.listsOfHeld.prefetch(trips)
-	k.listsOfOp.prefetch(trips)
-	k.listsOfOpaqueRead.prefetch(trips)
-	k.ofAccess.prefetch(trips)
-	k.ofBase.prefetch(trips)
-	k.ofDecider.prefetch(trips)
-	k.ofHeld.prefetch(trips)
-	k.ofOp.prefetch(trips)
-	k.ofOpaqueRead.prefetch(trips)
-	k.strings.prefetch(trips)
-}
-
-func (k *keeper) countAccess(m *Access) {
-	if m.Base != nil {
-		k.ofBase.need++
-		k.countBase(m.Base)
-	}
-	k.ofOp.need += len(m.Ops)
-	k.listsOfOp.need += len(m.Ops)
-	for _, v := range m.Ops {
-		k.countOp(v)
-	}
-	k.bytes.need += len(m.Service)
-}
-
-func (k *keeper) keepAccess(m, lent *Access) *Access {
-	Overwrite(m, lent)
-	if m.Base != nil {
-		m.Base = k.keepBase(k.ofBase.one(), m.Base)
-	}
-	m.Ops = k.listsOfOp.take(len(m.Ops))
-	for i, v := range lent.Ops {
-		m.Ops[i] = k.keepOp(k.ofOp.one(), v)
-	}
-	m.Service = k.keepString(m.Service)
-	m.IndexKeys = cloneList(m.IndexKeys)
-	return m
-}
-
-func (k *keeper) countAttempt(m *Attempt) {
-	k.bytes.need += len(m.Workflow)
-}
-
-func (k *keeper) keepAttempt(m, lent *Attempt) *Attempt {
-	Overwrite(m, lent)
-	m.Workflow = k.keepString(m.Workflow)
-	return m
-}
-
-func (k *keeper) countBase(m *Base) {
-	k.bytes.need += len(m.Resource)
-	k.bytes.need += len(m.Value)
-}
-
-func (k *keeper) keepBase(m, lent *Base) *Base {
-	Overwrite(m, lent)
-	m.Resource = k.keepString(m.Resource)
-	m.Value = k.keepBytes(m.Value)
-	return m
-}
-
-func (k *keeper) countDecider(m *Decider) {
-	k.bytes.need += len(m.Service)
-	k.bytes.need += len(m.Steps)
-	if len(m.Databases) > 0 {
-		k.countStrings(m.Databases)
-	}
-	if len(m.Coordinators) > 0 {
-		k.countStrings(m.Coordinators)
-	}
-}
-
-func (k *keeper) keepDecider(m, lent *Decider) *Decider {
-	Overwrite(m, lent)
-	m.Service = k.keepString(m.Service)
-	m.Steps = k.keepBytes(m.Steps)
-	m.Databases = k.keepStrings(m.Databases)
-	m.Coordinators = k.keepStrings(m.Coordinators)
-	m.ReadCollections = cloneList(m.ReadCollections)
-	m.TablesRead = cloneList(m.TablesRead)
-	m.TablesWritten = cloneList(m.TablesWritten)
-	m.KeptRoutes = cloneList(m.KeptRoutes)
-	return m
-}
-
-func (k *keeper) countHeld(m *Held) {
-	k.bytes.need += len(m.Service)
-	k.bytes.need += len(m.Payload)
-	if len(m.Resources) > 0 {
-		k.countStrings(m.Resources)
-	}
-	k.bytes.need += len(m.OrderingKey)
-	if len(m.ReferencedPaths) > 0 {
-		k.countStrings(m.ReferencedPaths)
-	}
-}
-
-func (k *keeper) keepHeld(m, lent *Held) *Held {
-	Overwrite(m, lent)
-	m.Service = k.keepString(m.Service)
-	m.Payload = k.keepBytes(m.Payload)
-	m.Resources = k.keepStrings(m.Resources)
-	m.OrderingKey = k.keepString(m.OrderingKey)
-	m.ReferencedPaths = k.keepStrings(m.ReferencedPaths)
-	return m
-}
-
-func (k *keeper) countLookup(m *Lookup) {
-}
-
-func (k *keeper) keepLookup(m, lent *Lookup) *Lookup {
-	Overwrite(m, lent)
-	return m
-}
-
-func (k *keeper) countOp(m *Op) {
-	k.bytes.need += len(m.Field)
-	k.bytes.need += len(m.Value)
-	if m.Min != nil {
-		k.int64s.need++
-	}
-	if m.Max != nil {
-		k.int64s.need++
-	}
-}
-
-func (k *keeper) keepOp(m, lent *Op) *Op {
-	Overwrite(m, lent)
-	m.Field = k.keepString(m.Field)
-	m.Value = k.keepBytes(m.Value)
-	if m.Min != nil {
-		m.Min = k.int64s.one()
-		*m.Min = *lent.Min
-	}
-	if m.Max != nil {
-		m.Max = k.int64s.one()
-		*m.Max = *lent.Max
-	}
-	return m
-}
-
-func (k *keeper) countOpaqueRead(m *OpaqueRead) {
-	if len(m.Resources) > 0 {
-		k.countStrings(m.Resources)
-	}
-}
-
-func (k *keeper) keepOpaqueRead(m, lent *OpaqueRead) *OpaqueRead {
-	Overwrite(m, lent)
-	m.Resources = k.keepStrings(m.Resources)
-	if m.Attempt != nil {
-		m.Attempt = Copy(m.Attempt)
-	}
-	if m.Caller != nil {
-		m.Caller = Copy(m.Caller)
-	}
-	return m
-}
-
-func (k *keeper) countSeal(m *Seal) {
-	k.ofAccess.need += len(m.Records)
-	k.listsOfAccess.need += len(m.Records)
-	for _, v := range m.Records {
-		k.countAccess(v)
-	}
-	k.ofOpaqueRead.need += len(m.OpaqueReads)
-	k.listsOfOpaqueRead.need += len(m.OpaqueReads)
-	for _, v := range m.OpaqueReads {
-		k.countOpaqueRead(v)
-	}
-	k.ofHeld.need += len(m.Held)
-	k.listsOfHeld.need += len(m.Held)
-	for _, v := range m.Held {
-		k.countHeld(v)
-	}
-	k.bytes.need += len(m.Tools)
-	k.bytes.need += len(m.Result)
-	if m.Decider != nil {
-		k.ofDecider.need++
-		k.countDecider(m.Decider)
-	}
-}
-
-func (k *keeper) keepSeal(m, lent *Seal) *Seal {
-	Overwrite(m, lent)
-	m.Records = k.listsOfAccess.take(len(m.Records))
-	for i, v := range lent.Records {
-		m.Records[i] = k.keepAccess(k.ofAccess.one(), v)
-	}
-	m.OpaqueReads = k.listsOfOpaqueRead.take(len(m.OpaqueReads))
-	for i, v := range lent.OpaqueReads {
-		m.OpaqueReads[i] = k.keepOpaqueRead(k.ofOpaqueRead.one(), v)
-	}
-	m.Searches = nil
-	for _, v := range lent.Searches {
-		m.Searches = append(m.Searches, Copy(v))
-	}
-	m.PendingCalls = cloneList(m.PendingCalls)
-	m.Held = k.listsOfHeld.take(len(m.Held))
-	for i, v := range lent.Held {
-		m.Held[i] = k.keepHeld(k.ofHeld.one(), v)
-	}
-	m.Submissions = nil
-	for _, v := range lent.Submissions {
-		m.Submissions = append(m.Submissions, Copy(v))
-	}
-	m.Tools = k.keepBytes(m.Tools)
-	m.Result = k.keepBytes(m.Result)
-	m.Refusals = cloneList(m.Refusals)
-	if m.Decline != nil {
-		m.Decline = Copy(m.Decline)
-	}
-	if m.Ask != nil {
-		m.Ask = Copy(m.Ask)
-	}
-	if m.Decider != nil {
-		m.Decider = k.keepDecider(k.ofDecider.one(), m.Decider)
-	}
-	if m.RereadAfter != nil {
-		m.RereadAfter = new(*m.RereadAfter)
-	}
-	m.ReadDigests = nil
-	for _, v := range lent.ReadDigests {
-		m.ReadDigests = append(m.ReadDigests, append([]byte{}, v...))
-	}
-	m.BuriedReads = nil
-	for _, v := range lent.BuriedReads {
-		m.BuriedReads = append(m.BuriedReads, Copy(v))
-	}
-	m.Dropped = cloneList(m.Dropped)
-	m.Unchecked = cloneList(m.Unchecked)
-	m.Told = nil
-	for _, v := range lent.Told {
-		m.Told = append(m.Told, Copy(v))
-	}
-	m.Unsteady = cloneList(m.Unsteady)
-	if m.Caller != nil {
-		m.Caller = Copy(m.Caller)
-	}
-	m.Covered = cloneList(m.Covered)
-	m.UnreadWrites = nil
-	for _, v := range lent.UnreadWrites {
-		m.UnreadWrites = append(m.UnreadWrites, Copy(v))
-	}
-	return m
+func (a *sealArenas) prefetch(trips *prefetch.Queue) {
+	a.ofCommand.prefetch(trips)
+	a.ofAttempt.prefetch(trips)
+	a.ofLookup.prefetch(trips)
+	a.ofCommand_Seal.prefetch(trips)
+	a.ofSeal.prefetch(trips)
+	a.ofDecider.prefetch(trips)
+	a.ofAccess.prefetch(trips)
+	a.ofBase.prefetch(trips)
+	a.ofOp.prefetch(trips)
+	a.ofOpaqueRead.prefetch(trips)
+	a.ofHeld.prefetch(trips)
+	a.listsOfAccess.prefetch(trips)
+	a.listsOfOp.prefetch(trips)
+	a.listsOfOpaqueRead.prefetch(trips)
+	a.listsOfHeld.prefetch(trips)
+	a.strings.prefetch(trips)
+	a.int64s.prefetch(trips)
+	a.uint64s.prefetch(trips)
 }
 
 func (d *Decoder) lendAPIGetSubmissionRequest(b []byte) *api.GetSubmissionRequest {
@@ -407,12 +184,22 @@ func (d *Decoder) lendAPIGetSubmissionRequest(b []byte) *api.GetSubmissionReques
 	for len(b) > 0 {
 		left := len(b)
 		if len(b) > 1 && string(b[:1]) == "\n" {
-			v, rest := d.cutBytes(b[1:])
-			m.Workflow, b = asString(v), rest
+			var v []byte
+			if n := int(b[1]) + 2; n < 130 && n <= len(b) {
+				v, b = b[2:n:n], b[n:]
+			} else {
+				v, b = d.cutBytes(b[1:])
+			}
+			m.Workflow = asString(v)
 		}
 		if len(b) > 1 && string(b[:1]) == "\x10" {
-			v, rest := d.cutVarint(b[1:])
-			m.WaitMs, b = uint32(v), rest
+			v := uint64(b[1])
+			if v < 0x80 {
+				b = b[2:]
+			} else {
+				v, b = d.cutVarint(b[1:])
+			}
+			m.WaitMs = uint32(v)
 		}
 		if len(b) == left {
 			b = d.leaveField(m, b)
@@ -428,15 +215,26 @@ func (d *Decoder) lendAPIOffer(b []byte) *api.Offer {
 		left := len(b)
 		if len(b) > 1 && string(b[:1]) == "\t" {
 			v, rest := d.cutFixed64(b[1:])
-			m.Schema, b = v, rest
+			b = rest
+			m.Schema = v
 		}
 		if len(b) > 1 && string(b[:1]) == "\x10" {
-			v, rest := d.cutVarint(b[1:])
-			m.Tries, b = uint32(v), rest
+			v := uint64(b[1])
+			if v < 0x80 {
+				b = b[2:]
+			} else {
+				v, b = d.cutVarint(b[1:])
+			}
+			m.Tries = uint32(v)
 		}
 		if len(b) > 1 && string(b[:1]) == "\x18" {
-			v, rest := d.cutVarint(b[1:])
-			m.Branches, b = uint32(v), rest
+			v := uint64(b[1])
+			if v < 0x80 {
+				b = b[2:]
+			} else {
+				v, b = d.cutVarint(b[1:])
+			}
+			m.Branches = uint32(v)
 		}
 		if len(b) == left {
 			b = d.leaveField(m, b)
@@ -447,22 +245,39 @@ func (d *Decoder) lendAPIOffer(b []byte) *api.Offer {
 
 func (d *Decoder) lendAPIRecordSteps(b []byte) *api.RecordSteps {
 	m := d.ofAPIRecordSteps.Next()
-	roomForSteps := m.Steps[:0]
 	*m = api.RecordSteps{}
-	m.Steps = roomForSteps
 	for len(b) > 0 {
 		left := len(b)
 		if len(b) > 1 && string(b[:1]) == "\n" {
-			v, rest := d.cutBytes(b[1:])
-			m.Workflow, b = asString(v), rest
+			var v []byte
+			if n := int(b[1]) + 2; n < 130 && n <= len(b) {
+				v, b = b[2:n:n], b[n:]
+			} else {
+				v, b = d.cutBytes(b[1:])
+			}
+			m.Workflow = asString(v)
 		}
 		if len(b) > 1 && string(b[:1]) == "\x10" {
-			v, rest := d.cutVarint(b[1:])
-			m.Grant, b = v, rest
+			v := uint64(b[1])
+			if v < 0x80 {
+				b = b[2:]
+			} else {
+				v, b = d.cutVarint(b[1:])
+			}
+			m.Grant = v
 		}
-		for len(b) > 1 && string(b[:1]) == "\x1a" {
-			v, rest := d.cutBytes(b[1:])
-			m.Steps, b = append(m.Steps, d.lendAPIRecordedStep(v)), rest
+		if len(b) > 1 && string(b[:1]) == "\x1a" {
+			list := d.listsOfAPIRecordedStep.spare()
+			for more := true; more; more = len(b) > 1 && string(b[:1]) == "\x1a" {
+				var v []byte
+				if n := int(b[1]) + 2; n < 130 && n <= len(b) {
+					v, b = b[2:n:n], b[n:]
+				} else {
+					v, b = d.cutBytes(b[1:])
+				}
+				list = append(list, d.lendAPIRecordedStep(v))
+			}
+			m.Steps = d.listsOfAPIRecordedStep.join(m.Steps, list)
 		}
 		if len(b) == left {
 			b = d.leaveField(m, b)
@@ -477,12 +292,22 @@ func (d *Decoder) lendAPIRecordedStep(b []byte) *api.RecordedStep {
 	for len(b) > 0 {
 		left := len(b)
 		if len(b) > 1 && string(b[:1]) == "\n" {
-			v, rest := d.cutBytes(b[1:])
-			m.Key, b = v, rest
+			var v []byte
+			if n := int(b[1]) + 2; n < 130 && n <= len(b) {
+				v, b = b[2:n:n], b[n:]
+			} else {
+				v, b = d.cutBytes(b[1:])
+			}
+			m.Key = v
 		}
 		if len(b) > 1 && string(b[:1]) == "\x12" {
-			v, rest := d.cutBytes(b[1:])
-			m.ResultJson, b = asString(v), rest
+			var v []byte
+			if n := int(b[1]) + 2; n < 130 && n <= len(b) {
+				v, b = b[2:n:n], b[n:]
+			} else {
+				v, b = d.cutBytes(b[1:])
+			}
+			m.ResultJson = asString(v)
 		}
 		if len(b) == left {
 			b = d.leaveField(m, b)
@@ -497,28 +322,58 @@ func (d *Decoder) lendAPISubmitRequest(b []byte) *api.SubmitRequest {
 	for len(b) > 0 {
 		left := len(b)
 		if len(b) > 1 && string(b[:1]) == "\n" {
-			v, rest := d.cutBytes(b[1:])
-			m.Workflow, b = asString(v), rest
+			var v []byte
+			if n := int(b[1]) + 2; n < 130 && n <= len(b) {
+				v, b = b[2:n:n], b[n:]
+			} else {
+				v, b = d.cutBytes(b[1:])
+			}
+			m.Workflow = asString(v)
 		}
 		if len(b) > 1 && string(b[:1]) == "\x12" {
-			v, rest := d.cutBytes(b[1:])
-			m.Name, b = asString(v), rest
+			var v []byte
+			if n := int(b[1]) + 2; n < 130 && n <= len(b) {
+				v, b = b[2:n:n], b[n:]
+			} else {
+				v, b = d.cutBytes(b[1:])
+			}
+			m.Name = asString(v)
 		}
 		if len(b) > 1 && string(b[:1]) == "\x1a" {
-			v, rest := d.cutBytes(b[1:])
-			m.InputJson, b = asString(v), rest
+			var v []byte
+			if n := int(b[1]) + 2; n < 130 && n <= len(b) {
+				v, b = b[2:n:n], b[n:]
+			} else {
+				v, b = d.cutBytes(b[1:])
+			}
+			m.InputJson = asString(v)
 		}
 		if len(b) > 1 && string(b[:1]) == "0" {
-			v, rest := d.cutVarint(b[1:])
-			m.FirstTriedMs, b = int64(v), rest
+			v := uint64(b[1])
+			if v < 0x80 {
+				b = b[2:]
+			} else {
+				v, b = d.cutVarint(b[1:])
+			}
+			m.FirstTriedMs = int64(v)
 		}
 		if len(b) > 2 && string(b[:2]) == "\xc2W" {
-			v, rest := d.cutBytes(b[2:])
-			m.Key, b = asString(v), rest
+			var v []byte
+			if n := int(b[2]) + 3; n < 131 && n <= len(b) {
+				v, b = b[3:n:n], b[n:]
+			} else {
+				v, b = d.cutBytes(b[2:])
+			}
+			m.Key = asString(v)
 		}
 		if len(b) > 2 && string(b[:2]) == "\xc8W" {
-			v, rest := d.cutVarint(b[2:])
-			m.Priority, b = api.Priority(v), rest
+			v := uint64(b[2])
+			if v < 0x80 {
+				b = b[3:]
+			} else {
+				v, b = d.cutVarint(b[2:])
+			}
+			m.Priority = api.Priority(v)
 		}
 		if len(b) == left {
 			b = d.leaveField(m, b)
@@ -529,32 +384,61 @@ func (d *Decoder) lendAPISubmitRequest(b []byte) *api.SubmitRequest {
 
 func (d *Decoder) lendAPITake(b []byte) *api.Take {
 	m := d.ofAPITake.Next()
-	roomForNames := m.Names[:0]
-	roomForOffers := m.Offers[:0]
 	*m = api.Take{}
-	m.Names = roomForNames
-	m.Offers = roomForOffers
 	for len(b) > 0 {
 		left := len(b)
 		if len(b) > 1 && string(b[:1]) == "\b" {
-			v, rest := d.cutVarint(b[1:])
-			m.Lease, b = v, rest
+			v := uint64(b[1])
+			if v < 0x80 {
+				b = b[2:]
+			} else {
+				v, b = d.cutVarint(b[1:])
+			}
+			m.Lease = v
 		}
-		for len(b) > 1 && string(b[:1]) == "\x12" {
-			v, rest := d.cutBytes(b[1:])
-			m.Names, b = append(m.Names, asString(v)), rest
+		if len(b) > 1 && string(b[:1]) == "\x12" {
+			list := d.room.strings.spare()
+			for more := true; more; more = len(b) > 1 && string(b[:1]) == "\x12" {
+				var v []byte
+				if n := int(b[1]) + 2; n < 130 && n <= len(b) {
+					v, b = b[2:n:n], b[n:]
+				} else {
+					v, b = d.cutBytes(b[1:])
+				}
+				list = append(list, asString(v))
+			}
+			m.Names = d.room.strings.join(m.Names, list)
 		}
 		if len(b) > 1 && string(b[:1]) == "\x18" {
-			v, rest := d.cutVarint(b[1:])
-			m.Slots, b = uint32(v), rest
+			v := uint64(b[1])
+			if v < 0x80 {
+				b = b[2:]
+			} else {
+				v, b = d.cutVarint(b[1:])
+			}
+			m.Slots = uint32(v)
 		}
 		if len(b) > 1 && string(b[:1]) == " " {
-			v, rest := d.cutVarint(b[1:])
-			m.After, b = v, rest
+			v := uint64(b[1])
+			if v < 0x80 {
+				b = b[2:]
+			} else {
+				v, b = d.cutVarint(b[1:])
+			}
+			m.After = v
 		}
-		for len(b) > 2 && string(b[:2]) == "\x82A" {
-			v, rest := d.cutBytes(b[2:])
-			m.Offers, b = append(m.Offers, d.lendAPIOffer(v)), rest
+		if len(b) > 2 && string(b[:2]) == "\x82A" {
+			list := d.listsOfAPIOffer.spare()
+			for more := true; more; more = len(b) > 2 && string(b[:2]) == "\x82A" {
+				var v []byte
+				if n := int(b[2]) + 3; n < 131 && n <= len(b) {
+					v, b = b[3:n:n], b[n:]
+				} else {
+					v, b = d.cutBytes(b[2:])
+				}
+				list = append(list, d.lendAPIOffer(v))
+			}
+			m.Offers = d.listsOfAPIOffer.join(m.Offers, list)
 		}
 		if len(b) == left {
 			b = d.leaveField(m, b)
@@ -564,35 +448,76 @@ func (d *Decoder) lendAPITake(b []byte) *api.Take {
 }
 
 func (d *Decoder) lendAccess(b []byte) *Access {
-	m := d.ofAccess.Next()
-	roomForOps := m.Ops[:0]
+	m := d.room.ofAccess.Next()
 	*m = Access{}
-	m.Ops = roomForOps
 	for len(b) > 0 {
 		left := len(b)
 		if len(b) > 1 && string(b[:1]) == "\n" {
-			v, rest := d.cutBytes(b[1:])
-			m.Base, b = d.lendBase(v), rest
+			var v []byte
+			if n := int(b[1]) + 2; n < 130 && n <= len(b) {
+				v, b = b[2:n:n], b[n:]
+			} else {
+				v, b = d.cutBytes(b[1:])
+			}
+			m.Base = d.lendBase(v)
 		}
-		for len(b) > 1 && string(b[:1]) == "\x12" {
-			v, rest := d.cutBytes(b[1:])
-			m.Ops, b = append(m.Ops, d.lendOp(v)), rest
+		if len(b) > 1 && string(b[:1]) == "\x12" {
+			list := d.room.listsOfOp.spare()
+			for more := true; more; more = len(b) > 1 && string(b[:1]) == "\x12" {
+				var v []byte
+				if n := int(b[1]) + 2; n < 130 && n <= len(b) {
+					v, b = b[2:n:n], b[n:]
+				} else {
+					v, b = d.cutBytes(b[1:])
+				}
+				list = append(list, d.lendOp(v))
+			}
+			m.Ops = d.room.listsOfOp.join(m.Ops, list)
 		}
 		if len(b) > 1 && string(b[:1]) == "\x18" {
-			v, rest := d.cutVarint(b[1:])
-			m.Account, b = v != 0, rest
+			v := uint64(b[1])
+			if v < 0x80 {
+				b = b[2:]
+			} else {
+				v, b = d.cutVarint(b[1:])
+			}
+			m.Account = v != 0
 		}
 		if len(b) > 1 && string(b[:1]) == "\"" {
-			v, rest := d.cutBytes(b[1:])
-			m.Service, b = asString(v), rest
+			var v []byte
+			if n := int(b[1]) + 2; n < 130 && n <= len(b) {
+				v, b = b[2:n:n], b[n:]
+			} else {
+				v, b = d.cutBytes(b[1:])
+			}
+			m.Service = asString(v)
 		}
 		if len(b) > 1 && string(b[:1]) == "(" {
-			v, rest := d.cutVarint(b[1:])
-			m.Decided, b = v != 0, rest
+			v := uint64(b[1])
+			if v < 0x80 {
+				b = b[2:]
+			} else {
+				v, b = d.cutVarint(b[1:])
+			}
+			m.Decided = v != 0
 		}
 		if len(b) > 2 && string(b[:2]) == "\x90\b" {
-			v, rest := d.cutVarint(b[2:])
-			m.Refusable, b = v != 0, rest
+			v := uint64(b[2])
+			if v < 0x80 {
+				b = b[3:]
+			} else {
+				v, b = d.cutVarint(b[2:])
+			}
+			m.Refusable = v != 0
+		}
+		if len(b) > 3 && string(b[:3]) == "\xe0\x99\x06" {
+			v := uint64(b[3])
+			if v < 0x80 {
+				b = b[4:]
+			} else {
+				v, b = d.cutVarint(b[3:])
+			}
+			m.Chains = v != 0
 		}
 		if len(b) == left {
 			b = d.leaveField(m, b)
@@ -602,49 +527,83 @@ func (d *Decoder) lendAccess(b []byte) *Access {
 }
 
 func (d *Decoder) lendAttempt(b []byte) *Attempt {
-	m := d.ofAttempt.Next()
+	m := d.room.ofAttempt.Next()
 	*m = Attempt{}
 	for len(b) > 0 {
 		left := len(b)
 		if len(b) > 1 && string(b[:1]) == "\n" {
-			v, rest := d.cutBytes(b[1:])
-			m.Workflow, b = asString(v), rest
+			var v []byte
+			if n := int(b[1]) + 2; n < 130 && n <= len(b) {
+				v, b = b[2:n:n], b[n:]
+			} else {
+				v, b = d.cutBytes(b[1:])
+			}
+			m.Workflow = asString(v)
 		}
 		if len(b) > 1 && string(b[:1]) == "\x15" {
 			v, rest := d.cutFixed32(b[1:])
-			m.Attempt, b = uint32(v), rest
+			b = rest
+			m.Attempt = uint32(v)
 		}
 		if len(b) > 1 && string(b[:1]) == "\x18" {
-			v, rest := d.cutVarint(b[1:])
-			m.Incarnation, b = uint32(v), rest
+			v := uint64(b[1])
+			if v < 0x80 {
+				b = b[2:]
+			} else {
+				v, b = d.cutVarint(b[1:])
+			}
+			m.Incarnation = uint32(v)
 		}
 		if len(b) > 1 && string(b[:1]) == " " {
-			v, rest := d.cutVarint(b[1:])
-			m.Lease, b = v, rest
+			v := uint64(b[1])
+			if v < 0x80 {
+				b = b[2:]
+			} else {
+				v, b = d.cutVarint(b[1:])
+			}
+			m.Lease = v
 		}
 		if len(b) > 1 && string(b[:1]) == "(" {
-			v, rest := d.cutVarint(b[1:])
-			m.DeadlineUs, b = int64(v), rest
+			v := uint64(b[1])
+			if v < 0x80 {
+				b = b[2:]
+			} else {
+				v, b = d.cutVarint(b[1:])
+			}
+			m.DeadlineUs = int64(v)
 		}
 		if len(b) > 1 && string(b[:1]) == "1" {
 			v, rest := d.cutFixed64(b[1:])
-			m.Digest, b = v, rest
+			b = rest
+			m.Digest = v
 		}
 		if len(b) > 2 && string(b[:2]) == "\x80\x19" {
-			v, rest := d.cutVarint(b[2:])
-			m.Grant, b = v, rest
+			v := uint64(b[2])
+			if v < 0x80 {
+				b = b[3:]
+			} else {
+				v, b = d.cutVarint(b[2:])
+			}
+			m.Grant = v
 		}
 		if len(b) > 2 && string(b[:2]) == "\xe0+" {
-			v, rest := d.cutVarint(b[2:])
-			m.Detailed, b = v != 0, rest
+			v := uint64(b[2])
+			if v < 0x80 {
+				b = b[3:]
+			} else {
+				v, b = d.cutVarint(b[2:])
+			}
+			m.Detailed = v != 0
 		}
 		if len(b) > 3 && string(b[:3]) == "\x81\x8d\x04" {
 			v, rest := d.cutFixed64(b[3:])
-			m.ExactDigest, b = v, rest
+			b = rest
+			m.ExactDigest = v
 		}
 		if len(b) > 3 && string(b[:3]) == "\xa1\xde\x04" {
 			v, rest := d.cutFixed64(b[3:])
-			m.Token, b = v, rest
+			b = rest
+			m.Token = v
 		}
 		if len(b) == left {
 			b = d.leaveField(m, b)
@@ -654,29 +613,63 @@ func (d *Decoder) lendAttempt(b []byte) *Attempt {
 }
 
 func (d *Decoder) lendBase(b []byte) *Base {
-	m := d.ofBase.Next()
+	m := d.room.ofBase.Next()
 	*m = Base{}
 	for len(b) > 0 {
 		left := len(b)
 		if len(b) > 1 && string(b[:1]) == "\n" {
-			v, rest := d.cutBytes(b[1:])
-			m.Resource, b = asString(v), rest
+			var v []byte
+			if n := int(b[1]) + 2; n < 130 && n <= len(b) {
+				v, b = b[2:n:n], b[n:]
+			} else {
+				v, b = d.cutBytes(b[1:])
+			}
+			m.Resource = asString(v)
 		}
 		if len(b) > 1 && string(b[:1]) == "\x10" {
-			v, rest := d.cutVarint(b[1:])
-			m.State, b = Base_State(v), rest
+			v := uint64(b[1])
+			if v < 0x80 {
+				b = b[2:]
+			} else {
+				v, b = d.cutVarint(b[1:])
+			}
+			m.State = Base_State(v)
 		}
 		if len(b) > 1 && string(b[:1]) == "\x1a" {
-			v, rest := d.cutBytes(b[1:])
-			m.Value, b = v, rest
+			var v []byte
+			if n := int(b[1]) + 2; n < 130 && n <= len(b) {
+				v, b = b[2:n:n], b[n:]
+			} else {
+				v, b = d.cutBytes(b[1:])
+			}
+			m.Value = v
 		}
 		if len(b) > 1 && string(b[:1]) == " " {
-			v, rest := d.cutVarint(b[1:])
-			m.Version, b = v, rest
+			v := uint64(b[1])
+			if v < 0x80 {
+				b = b[2:]
+			} else {
+				v, b = d.cutVarint(b[1:])
+			}
+			m.Version = v
 		}
 		if len(b) > 1 && string(b[:1]) == "(" {
-			v, rest := d.cutVarint(b[1:])
-			m.Position, b = v, rest
+			v := uint64(b[1])
+			if v < 0x80 {
+				b = b[2:]
+			} else {
+				v, b = d.cutVarint(b[1:])
+			}
+			m.Position = v
+		}
+		if len(b) > 3 && string(b[:3]) == "\xe0\x99\x06" {
+			v := uint64(b[3])
+			if v < 0x80 {
+				b = b[4:]
+			} else {
+				v, b = d.cutVarint(b[3:])
+			}
+			m.Pending = v != 0
 		}
 		if len(b) == left {
 			b = d.leaveField(m, b)
@@ -687,18 +680,26 @@ func (d *Decoder) lendBase(b []byte) *Base {
 
 func (d *Decoder) lendBatch(b []byte) *Batch {
 	m := d.ofBatch.Next()
-	roomForCommands := m.Commands[:0]
 	*m = Batch{}
-	m.Commands = roomForCommands
 	for len(b) > 0 {
 		left := len(b)
 		if len(b) > 1 && string(b[:1]) == "\t" {
 			v, rest := d.cutFixed64(b[1:])
-			m.Gateway, b = v, rest
+			b = rest
+			m.Gateway = v
 		}
-		for len(b) > 1 && string(b[:1]) == "\x12" {
-			v, rest := d.cutBytes(b[1:])
-			m.Commands, b = append(m.Commands, d.lendCommand(v)), rest
+		if len(b) > 1 && string(b[:1]) == "\x12" {
+			list := d.listsOfCommand.spare()
+			for more := true; more; more = len(b) > 1 && string(b[:1]) == "\x12" {
+				var v []byte
+				if n := int(b[1]) + 2; n < 130 && n <= len(b) {
+					v, b = b[2:n:n], b[n:]
+				} else {
+					v, b = d.cutBytes(b[1:])
+				}
+				list = append(list, d.command(v))
+			}
+			m.Commands = d.listsOfCommand.join(m.Commands, list)
 		}
 		if len(b) == left {
 			b = d.leaveField(m, b)
@@ -713,24 +714,41 @@ func (d *Decoder) lendChunk(b []byte) *Chunk {
 	for len(b) > 0 {
 		left := len(b)
 		if len(b) > 1 && string(b[:1]) == "\b" {
-			v, rest := d.cutVarint(b[1:])
-			m.Number, b = v, rest
+			v := uint64(b[1])
+			if v < 0x80 {
+				b = b[2:]
+			} else {
+				v, b = d.cutVarint(b[1:])
+			}
+			m.Number = v
 		}
 		if len(b) > 1 && string(b[:1]) == "\x11" {
 			v, rest := d.cutFixed64(b[1:])
-			m.Leadership, b = v, rest
+			b = rest
+			m.Leadership = v
 		}
 		if len(b) > 1 && string(b[:1]) == "\x19" {
 			v, rest := d.cutFixed64(b[1:])
-			m.PreviousLeadership, b = v, rest
+			b = rest
+			m.PreviousLeadership = v
 		}
 		if len(b) > 1 && string(b[:1]) == " " {
-			v, rest := d.cutVarint(b[1:])
-			m.Position, b = v, rest
+			v := uint64(b[1])
+			if v < 0x80 {
+				b = b[2:]
+			} else {
+				v, b = d.cutVarint(b[1:])
+			}
+			m.Position = v
 		}
 		if len(b) > 1 && string(b[:1]) == "*" {
-			v, rest := d.cutBytes(b[1:])
-			m.Items, b = v, rest
+			var v []byte
+			if n := int(b[1]) + 2; n < 130 && n <= len(b) {
+				v, b = b[2:n:n], b[n:]
+			} else {
+				v, b = d.cutBytes(b[1:])
+			}
+			m.Items = v
 		}
 		if len(b) == left {
 			b = d.leaveField(m, b)
@@ -741,22 +759,35 @@ func (d *Decoder) lendChunk(b []byte) *Chunk {
 
 func (d *Decoder) lendChunks(b []byte) *Chunks {
 	m := d.ofChunks.Next()
-	roomForChunks := m.Chunks[:0]
 	*m = Chunks{}
-	m.Chunks = roomForChunks
 	for len(b) > 0 {
 		left := len(b)
 		if len(b) > 1 && string(b[:1]) == "\b" {
-			v, rest := d.cutVarint(b[1:])
-			m.Home, b = uint32(v), rest
+			v := uint64(b[1])
+			if v < 0x80 {
+				b = b[2:]
+			} else {
+				v, b = d.cutVarint(b[1:])
+			}
+			m.Home = uint32(v)
 		}
 		if len(b) > 1 && string(b[:1]) == "\x11" {
 			v, rest := d.cutFixed64(b[1:])
-			m.Group, b = v, rest
+			b = rest
+			m.Group = v
 		}
-		for len(b) > 1 && string(b[:1]) == "\x1a" {
-			v, rest := d.cutBytes(b[1:])
-			m.Chunks, b = append(m.Chunks, d.lendChunk(v)), rest
+		if len(b) > 1 && string(b[:1]) == "\x1a" {
+			list := d.listsOfChunk.spare()
+			for more := true; more; more = len(b) > 1 && string(b[:1]) == "\x1a" {
+				var v []byte
+				if n := int(b[1]) + 2; n < 130 && n <= len(b) {
+					v, b = b[2:n:n], b[n:]
+				} else {
+					v, b = d.cutBytes(b[1:])
+				}
+				list = append(list, d.lendChunk(v))
+			}
+			m.Chunks = d.listsOfChunk.join(m.Chunks, list)
 		}
 		if len(b) == left {
 			b = d.leaveField(m, b)
@@ -766,61 +797,126 @@ func (d *Decoder) lendChunks(b []byte) *Chunks {
 }
 
 func (d *Decoder) lendCommand(b []byte) *Command {
-	m := d.ofCommand.Next()
+	m := d.room.ofCommand.Next()
 	*m = Command{}
 	for len(b) > 0 {
 		left := len(b)
 		if len(b) > 1 && string(b[:1]) == "\b" {
-			v, rest := d.cutVarint(b[1:])
-			m.Id, b = v, rest
+			v := uint64(b[1])
+			if v < 0x80 {
+				b = b[2:]
+			} else {
+				v, b = d.cutVarint(b[1:])
+			}
+			m.Id = v
 		}
 		if len(b) > 1 && string(b[:1]) == "\x12" {
-			v, rest := d.cutBytes(b[1:])
-			m.Attempt, b = d.lendAttempt(v), rest
+			var v []byte
+			if n := int(b[1]) + 2; n < 130 && n <= len(b) {
+				v, b = b[2:n:n], b[n:]
+			} else {
+				v, b = d.cutBytes(b[1:])
+			}
+			m.Attempt = d.lendAttempt(v)
 		}
 		if len(b) > 2 && string(b[:2]) == "\x9a\x01" {
-			v, rest := d.cutBytes(b[2:])
-			m.Lookup, b = d.lendLookup(v), rest
+			var v []byte
+			if n := int(b[2]) + 3; n < 131 && n <= len(b) {
+				v, b = b[3:n:n], b[n:]
+			} else {
+				v, b = d.cutBytes(b[2:])
+			}
+			m.Lookup = d.lendLookup(v)
 		}
 		if len(b) > 2 && string(b[:2]) == "\xa0Q" {
-			v, rest := d.cutVarint(b[2:])
-			m.StopsClock, b = v != 0, rest
+			v := uint64(b[2])
+			if v < 0x80 {
+				b = b[3:]
+			} else {
+				v, b = d.cutVarint(b[2:])
+			}
+			m.StopsClock = v != 0
 		}
 		if len(b) > 1 && string(b[:1]) == "2" {
-			v, rest := d.cutBytes(b[1:])
-			m.Body, b = d.ofCommand_LogCall.Put(Command_LogCall{d.lendLogCall(v)}), rest
+			var v []byte
+			if n := int(b[1]) + 2; n < 130 && n <= len(b) {
+				v, b = b[2:n:n], b[n:]
+			} else {
+				v, b = d.cutBytes(b[1:])
+			}
+			m.Body = d.ofCommand_LogCall.Put(Command_LogCall{d.lendLogCall(v)})
 		}
 		if len(b) > 1 && string(b[:1]) == "B" {
-			v, rest := d.cutBytes(b[1:])
-			m.Body, b = d.ofCommand_Seal.Put(Command_Seal{d.lendSeal(v)}), rest
+			var v []byte
+			if n := int(b[1]) + 2; n < 130 && n <= len(b) {
+				v, b = b[2:n:n], b[n:]
+			} else {
+				v, b = d.cutBytes(b[1:])
+			}
+			m.Body = d.room.ofCommand_Seal.Put(Command_Seal{d.lendSeal(v)})
 		}
 		if len(b) > 1 && string(b[:1]) == "z" {
-			v, rest := d.cutBytes(b[1:])
-			m.Body, b = d.ofCommand_Report.Put(Command_Report{d.lendReport(v)}), rest
+			var v []byte
+			if n := int(b[1]) + 2; n < 130 && n <= len(b) {
+				v, b = b[2:n:n], b[n:]
+			} else {
+				v, b = d.cutBytes(b[1:])
+			}
+			m.Body = d.ofCommand_Report.Put(Command_Report{d.lendReport(v)})
 		}
 		if len(b) > 2 && string(b[:2]) == "\x92\b" {
-			v, rest := d.cutBytes(b[2:])
-			m.Body, b = d.ofCommand_Verdicts.Put(Command_Verdicts{d.lendVerdicts(v)}), rest
+			var v []byte
+			if n := int(b[2]) + 3; n < 131 && n <= len(b) {
+				v, b = b[3:n:n], b[n:]
+			} else {
+				v, b = d.cutBytes(b[2:])
+			}
+			m.Body = d.ofCommand_Verdicts.Put(Command_Verdicts{d.lendVerdicts(v)})
 		}
 		if len(b) > 2 && string(b[:2]) == "\xe2\x12" {
-			v, rest := d.cutBytes(b[2:])
-			m.Body, b = d.ofCommand_Chunks.Put(Command_Chunks{d.lendChunks(v)}), rest
+			var v []byte
+			if n := int(b[2]) + 3; n < 131 && n <= len(b) {
+				v, b = b[3:n:n], b[n:]
+			} else {
+				v, b = d.cutBytes(b[2:])
+			}
+			m.Body = d.ofCommand_Chunks.Put(Command_Chunks{d.lendChunks(v)})
 		}
 		if len(b) > 2 && string(b[:2]) == "\x82\x19" {
-			v, rest := d.cutBytes(b[2:])
-			m.Body, b = d.ofCommand_Submit.Put(Command_Submit{d.lendSubmit(v)}), rest
+			var v []byte
+			if n := int(b[2]) + 3; n < 131 && n <= len(b) {
+				v, b = b[3:n:n], b[n:]
+			} else {
+				v, b = d.cutBytes(b[2:])
+			}
+			m.Body = d.ofCommand_Submit.Put(Command_Submit{d.lendSubmit(v)})
 		}
 		if len(b) > 2 && string(b[:2]) == "\x8a\x19" {
-			v, rest := d.cutBytes(b[2:])
-			m.Body, b = d.ofCommand_Watch.Put(Command_Watch{d.lendAPIGetSubmissionRequest(v)}), rest
+			var v []byte
+			if n := int(b[2]) + 3; n < 131 && n <= len(b) {
+				v, b = b[3:n:n], b[n:]
+			} else {
+				v, b = d.cutBytes(b[2:])
+			}
+			m.Body = d.ofCommand_Watch.Put(Command_Watch{d.lendAPIGetSubmissionRequest(v)})
 		}
 		if len(b) > 2 && string(b[:2]) == "\x9a\x19" {
-			v, rest := d.cutBytes(b[2:])
-			m.Body, b = d.ofCommand_Take.Put(Command_Take{d.lendTake(v)}), rest
+			var v []byte
+			if n := int(b[2]) + 3; n < 131 && n <= len(b) {
+				v, b = b[3:n:n], b[n:]
+			} else {
+				v, b = d.cutBytes(b[2:])
+			}
+			m.Body = d.ofCommand_Take.Put(Command_Take{d.lendTake(v)})
 		}
 		if len(b) > 2 && string(b[:2]) == "\xaaL" {
-			v, rest := d.cutBytes(b[2:])
-			m.Body, b = d.ofCommand_GatheredSteps.Put(Command_GatheredSteps{d.lendGatheredSteps(v)}), rest
+			var v []byte
+			if n := int(b[2]) + 3; n < 131 && n <= len(b) {
+				v, b = b[3:n:n], b[n:]
+			} else {
+				v, b = d.cutBytes(b[2:])
+			}
+			m.Body = d.ofCommand_GatheredSteps.Put(Command_GatheredSteps{d.lendGatheredSteps(v)})
 		}
 		if len(b) == left {
 			b = d.leaveField(m, b)
@@ -830,33 +926,62 @@ func (d *Decoder) lendCommand(b []byte) *Command {
 }
 
 func (d *Decoder) lendDecider(b []byte) *Decider {
-	m := d.ofDecider.Next()
-	roomForDatabases := m.Databases[:0]
-	roomForCoordinators := m.Coordinators[:0]
+	m := d.room.ofDecider.Next()
 	*m = Decider{}
-	m.Databases = roomForDatabases
-	m.Coordinators = roomForCoordinators
 	for len(b) > 0 {
 		left := len(b)
 		if len(b) > 1 && string(b[:1]) == "\b" {
-			v, rest := d.cutVarint(b[1:])
-			m.Kind, b = Decider_Kind(v), rest
+			v := uint64(b[1])
+			if v < 0x80 {
+				b = b[2:]
+			} else {
+				v, b = d.cutVarint(b[1:])
+			}
+			m.Kind = Decider_Kind(v)
 		}
 		if len(b) > 1 && string(b[:1]) == "\x12" {
-			v, rest := d.cutBytes(b[1:])
-			m.Service, b = asString(v), rest
+			var v []byte
+			if n := int(b[1]) + 2; n < 130 && n <= len(b) {
+				v, b = b[2:n:n], b[n:]
+			} else {
+				v, b = d.cutBytes(b[1:])
+			}
+			m.Service = asString(v)
 		}
 		if len(b) > 1 && string(b[:1]) == "\x1a" {
-			v, rest := d.cutBytes(b[1:])
-			m.Steps, b = v, rest
+			var v []byte
+			if n := int(b[1]) + 2; n < 130 && n <= len(b) {
+				v, b = b[2:n:n], b[n:]
+			} else {
+				v, b = d.cutBytes(b[1:])
+			}
+			m.Steps = v
 		}
-		for len(b) > 2 && string(b[:2]) == "\xe2D" {
-			v, rest := d.cutBytes(b[2:])
-			m.Databases, b = append(m.Databases, asString(v)), rest
+		if len(b) > 2 && string(b[:2]) == "\xe2D" {
+			list := d.room.strings.spare()
+			for more := true; more; more = len(b) > 2 && string(b[:2]) == "\xe2D" {
+				var v []byte
+				if n := int(b[2]) + 3; n < 131 && n <= len(b) {
+					v, b = b[3:n:n], b[n:]
+				} else {
+					v, b = d.cutBytes(b[2:])
+				}
+				list = append(list, asString(v))
+			}
+			m.Databases = d.room.strings.join(m.Databases, list)
 		}
-		for len(b) > 2 && string(b[:2]) == "\xeaD" {
-			v, rest := d.cutBytes(b[2:])
-			m.Coordinators, b = append(m.Coordinators, asString(v)), rest
+		if len(b) > 2 && string(b[:2]) == "\xeaD" {
+			list := d.room.strings.spare()
+			for more := true; more; more = len(b) > 2 && string(b[:2]) == "\xeaD" {
+				var v []byte
+				if n := int(b[2]) + 3; n < 131 && n <= len(b) {
+					v, b = b[3:n:n], b[n:]
+				} else {
+					v, b = d.cutBytes(b[2:])
+				}
+				list = append(list, asString(v))
+			}
+			m.Coordinators = d.room.strings.join(m.Coordinators, list)
 		}
 		if len(b) == left {
 			b = d.leaveField(m, b)
@@ -867,46 +992,89 @@ func (d *Decoder) lendDecider(b []byte) *Decider {
 
 func (d *Decoder) lendEffect(b []byte) *Effect {
 	m := d.ofEffect.Next()
-	roomForWrites := m.Writes[:0]
 	*m = Effect{}
-	m.Writes = roomForWrites
 	for len(b) > 0 {
 		left := len(b)
 		if len(b) > 1 && string(b[:1]) == "\b" {
-			v, rest := d.cutVarint(b[1:])
-			m.Id, b = v, rest
+			v := uint64(b[1])
+			if v < 0x80 {
+				b = b[2:]
+			} else {
+				v, b = d.cutVarint(b[1:])
+			}
+			m.Id = v
 		}
 		if len(b) > 1 && string(b[:1]) == "\x12" {
-			v, rest := d.cutBytes(b[1:])
-			m.Workflow, b = asString(v), rest
+			var v []byte
+			if n := int(b[1]) + 2; n < 130 && n <= len(b) {
+				v, b = b[2:n:n], b[n:]
+			} else {
+				v, b = d.cutBytes(b[1:])
+			}
+			m.Workflow = asString(v)
 		}
 		if len(b) > 1 && string(b[:1]) == "\x1a" {
-			v, rest := d.cutBytes(b[1:])
-			m.Service, b = asString(v), rest
+			var v []byte
+			if n := int(b[1]) + 2; n < 130 && n <= len(b) {
+				v, b = b[2:n:n], b[n:]
+			} else {
+				v, b = d.cutBytes(b[1:])
+			}
+			m.Service = asString(v)
 		}
 		if len(b) > 1 && string(b[:1]) == "\"" {
-			v, rest := d.cutBytes(b[1:])
-			m.Payload, b = v, rest
+			var v []byte
+			if n := int(b[1]) + 2; n < 130 && n <= len(b) {
+				v, b = b[2:n:n], b[n:]
+			} else {
+				v, b = d.cutBytes(b[1:])
+			}
+			m.Payload = v
 		}
-		for len(b) > 1 && string(b[:1]) == "*" {
-			v, rest := d.cutBytes(b[1:])
-			m.Writes, b = append(m.Writes, d.lendWrite(v)), rest
+		if len(b) > 1 && string(b[:1]) == "*" {
+			list := d.listsOfWrite.spare()
+			for more := true; more; more = len(b) > 1 && string(b[:1]) == "*" {
+				var v []byte
+				if n := int(b[1]) + 2; n < 130 && n <= len(b) {
+					v, b = b[2:n:n], b[n:]
+				} else {
+					v, b = d.cutBytes(b[1:])
+				}
+				list = append(list, d.lendWrite(v))
+			}
+			m.Writes = d.listsOfWrite.join(m.Writes, list)
 		}
 		if len(b) > 1 && string(b[:1]) == "r" {
-			v, rest := d.cutBytes(b[1:])
-			m.Links, b = d.lendLinks(v), rest
+			var v []byte
+			if n := int(b[1]) + 2; n < 130 && n <= len(b) {
+				v, b = b[2:n:n], b[n:]
+			} else {
+				v, b = d.cutBytes(b[1:])
+			}
+			m.Links = d.lendLinks(v)
 		}
 		if len(b) > 2 && string(b[:2]) == "\xa1\x06" {
 			v, rest := d.cutFixed64(b[2:])
-			m.Leadership, b = v, rest
+			b = rest
+			m.Leadership = v
 		}
 		if len(b) > 2 && string(b[:2]) == "\xa8\x06" {
-			v, rest := d.cutVarint(b[2:])
-			m.ConfigurationVersion, b = v, rest
+			v := uint64(b[2])
+			if v < 0x80 {
+				b = b[3:]
+			} else {
+				v, b = d.cutVarint(b[2:])
+			}
+			m.ConfigurationVersion = v
 		}
 		if len(b) > 2 && string(b[:2]) == "\xe0+" {
-			v, rest := d.cutVarint(b[2:])
-			m.Detailed, b = v != 0, rest
+			v := uint64(b[2])
+			if v < 0x80 {
+				b = b[3:]
+			} else {
+				v, b = d.cutVarint(b[2:])
+			}
+			m.Detailed = v != 0
 		}
 		if len(b) == left {
 			b = d.leaveField(m, b)
@@ -917,14 +1085,21 @@ func (d *Decoder) lendEffect(b []byte) *Effect {
 
 func (d *Decoder) lendGatheredSteps(b []byte) *GatheredSteps {
 	m := d.ofGatheredSteps.Next()
-	roomForRecords := m.Records[:0]
 	*m = GatheredSteps{}
-	m.Records = roomForRecords
 	for len(b) > 0 {
 		left := len(b)
-		for len(b) > 1 && string(b[:1]) == "\n" {
-			v, rest := d.cutBytes(b[1:])
-			m.Records, b = append(m.Records, d.lendAPIRecordSteps(v)), rest
+		if len(b) > 1 && string(b[:1]) == "\n" {
+			list := d.listsOfAPIRecordSteps.spare()
+			for more := true; more; more = len(b) > 1 && string(b[:1]) == "\n" {
+				var v []byte
+				if n := int(b[1]) + 2; n < 130 && n <= len(b) {
+					v, b = b[2:n:n], b[n:]
+				} else {
+					v, b = d.cutBytes(b[1:])
+				}
+				list = append(list, d.lendAPIRecordSteps(v))
+			}
+			m.Records = d.listsOfAPIRecordSteps.join(m.Records, list)
 		}
 		if len(b) == left {
 			b = d.leaveField(m, b)
@@ -934,57 +1109,116 @@ func (d *Decoder) lendGatheredSteps(b []byte) *GatheredSteps {
 }
 
 func (d *Decoder) lendHeld(b []byte) *Held {
-	m := d.ofHeld.Next()
-	roomForResources := m.Resources[:0]
-	roomForReferencedPaths := m.ReferencedPaths[:0]
+	m := d.room.ofHeld.Next()
 	*m = Held{}
-	m.Resources = roomForResources
-	m.ReferencedPaths = roomForReferencedPaths
 	for len(b) > 0 {
 		left := len(b)
 		if len(b) > 1 && string(b[:1]) == "\n" {
-			v, rest := d.cutBytes(b[1:])
-			m.Service, b = asString(v), rest
+			var v []byte
+			if n := int(b[1]) + 2; n < 130 && n <= len(b) {
+				v, b = b[2:n:n], b[n:]
+			} else {
+				v, b = d.cutBytes(b[1:])
+			}
+			m.Service = asString(v)
 		}
 		if len(b) > 1 && string(b[:1]) == "\x12" {
-			v, rest := d.cutBytes(b[1:])
-			m.Payload, b = v, rest
+			var v []byte
+			if n := int(b[1]) + 2; n < 130 && n <= len(b) {
+				v, b = b[2:n:n], b[n:]
+			} else {
+				v, b = d.cutBytes(b[1:])
+			}
+			m.Payload = v
 		}
-		for len(b) > 1 && string(b[:1]) == "\x1a" {
-			v, rest := d.cutBytes(b[1:])
-			m.Resources, b = append(m.Resources, asString(v)), rest
+		if len(b) > 1 && string(b[:1]) == "\x1a" {
+			list := d.room.strings.spare()
+			for more := true; more; more = len(b) > 1 && string(b[:1]) == "\x1a" {
+				var v []byte
+				if n := int(b[1]) + 2; n < 130 && n <= len(b) {
+					v, b = b[2:n:n], b[n:]
+				} else {
+					v, b = d.cutBytes(b[1:])
+				}
+				list = append(list, asString(v))
+			}
+			m.Resources = d.room.strings.join(m.Resources, list)
 		}
 		if len(b) > 1 && string(b[:1]) == " " {
-			v, rest := d.cutVarint(b[1:])
-			m.Ordered, b = v != 0, rest
+			v := uint64(b[1])
+			if v < 0x80 {
+				b = b[2:]
+			} else {
+				v, b = d.cutVarint(b[1:])
+			}
+			m.Ordered = v != 0
 		}
 		if len(b) > 1 && string(b[:1]) == "*" {
-			v, rest := d.cutBytes(b[1:])
-			m.OrderingKey, b = asString(v), rest
+			var v []byte
+			if n := int(b[1]) + 2; n < 130 && n <= len(b) {
+				v, b = b[2:n:n], b[n:]
+			} else {
+				v, b = d.cutBytes(b[1:])
+			}
+			m.OrderingKey = asString(v)
 		}
 		if len(b) > 1 && string(b[:1]) == "0" {
-			v, rest := d.cutVarint(b[1:])
-			m.Chained, b = v != 0, rest
+			v := uint64(b[1])
+			if v < 0x80 {
+				b = b[2:]
+			} else {
+				v, b = d.cutVarint(b[1:])
+			}
+			m.Chained = v != 0
 		}
 		if len(b) > 1 && string(b[:1]) == "8" {
-			v, rest := d.cutVarint(b[1:])
-			m.Referenced, b = v != 0, rest
+			v := uint64(b[1])
+			if v < 0x80 {
+				b = b[2:]
+			} else {
+				v, b = d.cutVarint(b[1:])
+			}
+			m.Referenced = v != 0
 		}
 		if len(b) > 1 && string(b[:1]) == "@" {
-			v, rest := d.cutVarint(b[1:])
-			m.Index, b = uint32(v), rest
+			v := uint64(b[1])
+			if v < 0x80 {
+				b = b[2:]
+			} else {
+				v, b = d.cutVarint(b[1:])
+			}
+			m.Index = uint32(v)
 		}
-		for len(b) > 2 && string(b[:2]) == "\xd2\x05" {
-			v, rest := d.cutBytes(b[2:])
-			m.ReferencedPaths, b = append(m.ReferencedPaths, asString(v)), rest
+		if len(b) > 2 && string(b[:2]) == "\xd2\x05" {
+			list := d.room.strings.spare()
+			for more := true; more; more = len(b) > 2 && string(b[:2]) == "\xd2\x05" {
+				var v []byte
+				if n := int(b[2]) + 3; n < 131 && n <= len(b) {
+					v, b = b[3:n:n], b[n:]
+				} else {
+					v, b = d.cutBytes(b[2:])
+				}
+				list = append(list, asString(v))
+			}
+			m.ReferencedPaths = d.room.strings.join(m.ReferencedPaths, list)
 		}
 		if len(b) > 2 && string(b[:2]) == "\x90\b" {
-			v, rest := d.cutVarint(b[2:])
-			m.Refusable, b = v != 0, rest
+			v := uint64(b[2])
+			if v < 0x80 {
+				b = b[3:]
+			} else {
+				v, b = d.cutVarint(b[2:])
+			}
+			m.Refusable = v != 0
 		}
 		if len(b) > 2 && string(b[:2]) == "\x98\b" {
-			v, rest := d.cutVarint(b[2:])
-			m.Irreversible, b = v != 0, rest
+			v := uint64(b[2])
+			if v < 0x80 {
+				b = b[3:]
+			} else {
+				v, b = d.cutVarint(b[2:])
+			}
+			m.Irreversible = v != 0
 		}
 		if len(b) == left {
 			b = d.leaveField(m, b)
@@ -995,44 +1229,80 @@ func (d *Decoder) lendHeld(b []byte) *Held {
 
 func (d *Decoder) lendItem(b []byte) *Item {
 	m := d.ofItem.Next()
-	roomForAfter := m.After[:0]
-	roomForAwaited := m.Awaited[:0]
 	*m = Item{}
-	m.After = roomForAfter
-	m.Awaited = roomForAwaited
 	for len(b) > 0 {
 		left := len(b)
 		if len(b) > 1 && string(b[:1]) == "\b" {
-			v, rest := d.cutVarint(b[1:])
-			m.Kind, b = Item_Kind(v), rest
+			v := uint64(b[1])
+			if v < 0x80 {
+				b = b[2:]
+			} else {
+				v, b = d.cutVarint(b[1:])
+			}
+			m.Kind = Item_Kind(v)
 		}
 		if len(b) > 1 && string(b[:1]) == "\x12" {
-			v, rest := d.cutBytes(b[1:])
-			m.Effect, b = d.lendEffect(v), rest
+			var v []byte
+			if n := int(b[1]) + 2; n < 130 && n <= len(b) {
+				v, b = b[2:n:n], b[n:]
+			} else {
+				v, b = d.cutBytes(b[1:])
+			}
+			m.Effect = d.lendEffect(v)
 		}
 		if len(b) > 1 && string(b[:1]) == "\x18" {
-			v, rest := d.cutVarint(b[1:])
-			m.Ancestor, b = v, rest
+			v := uint64(b[1])
+			if v < 0x80 {
+				b = b[2:]
+			} else {
+				v, b = d.cutVarint(b[1:])
+			}
+			m.Ancestor = v
 		}
-		for len(b) > 1 && string(b[:1]) == "\"" {
-			v, rest := d.cutBytes(b[1:])
-			m.After, b = d.unpackVarint(m.After, v), rest
+		if len(b) > 1 && string(b[:1]) == "\"" {
+			var v []byte
+			if n := int(b[1]) + 2; n < 130 && n <= len(b) {
+				v, b = b[2:n:n], b[n:]
+			} else {
+				v, b = d.cutBytes(b[1:])
+			}
+			m.After = d.room.uint64s.join(m.After, d.unpackVarint(d.room.uint64s.spare(), v))
 		}
-		for len(b) > 1 && string(b[:1]) == "*" {
-			v, rest := d.cutBytes(b[1:])
-			m.Awaited, b = d.unpackVarint(m.Awaited, v), rest
+		if len(b) > 1 && string(b[:1]) == "*" {
+			var v []byte
+			if n := int(b[1]) + 2; n < 130 && n <= len(b) {
+				v, b = b[2:n:n], b[n:]
+			} else {
+				v, b = d.cutBytes(b[1:])
+			}
+			m.Awaited = d.room.uint64s.join(m.Awaited, d.unpackVarint(d.room.uint64s.spare(), v))
 		}
 		if len(b) > 1 && string(b[:1]) == "0" {
-			v, rest := d.cutVarint(b[1:])
-			m.Result, b = Result_Kind(v), rest
+			v := uint64(b[1])
+			if v < 0x80 {
+				b = b[2:]
+			} else {
+				v, b = d.cutVarint(b[1:])
+			}
+			m.Result = Result_Kind(v)
 		}
 		if len(b) > 1 && string(b[:1]) == ":" {
-			v, rest := d.cutBytes(b[1:])
-			m.Workflow, b = asString(v), rest
+			var v []byte
+			if n := int(b[1]) + 2; n < 130 && n <= len(b) {
+				v, b = b[2:n:n], b[n:]
+			} else {
+				v, b = d.cutBytes(b[1:])
+			}
+			m.Workflow = asString(v)
 		}
 		if len(b) > 1 && string(b[:1]) == "B" {
-			v, rest := d.cutBytes(b[1:])
-			m.Outcome, b = v, rest
+			var v []byte
+			if n := int(b[1]) + 2; n < 130 && n <= len(b) {
+				v, b = b[2:n:n], b[n:]
+			} else {
+				v, b = d.cutBytes(b[1:])
+			}
+			m.Outcome = v
 		}
 		if len(b) == left {
 			b = d.leaveField(m, b)
@@ -1043,52 +1313,102 @@ func (d *Decoder) lendItem(b []byte) *Item {
 
 func (d *Decoder) lendLinks(b []byte) *Links {
 	m := d.ofLinks.Next()
-	roomForOrderingKeys := m.OrderingKeys[:0]
-	roomForResources := m.Resources[:0]
 	*m = Links{}
-	m.OrderingKeys = roomForOrderingKeys
-	m.Resources = roomForResources
 	for len(b) > 0 {
 		left := len(b)
-		for len(b) > 1 && string(b[:1]) == "\n" {
-			v, rest := d.cutBytes(b[1:])
-			m.OrderingKeys, b = append(m.OrderingKeys, asString(v)), rest
+		if len(b) > 1 && string(b[:1]) == "\n" {
+			list := d.room.strings.spare()
+			for more := true; more; more = len(b) > 1 && string(b[:1]) == "\n" {
+				var v []byte
+				if n := int(b[1]) + 2; n < 130 && n <= len(b) {
+					v, b = b[2:n:n], b[n:]
+				} else {
+					v, b = d.cutBytes(b[1:])
+				}
+				list = append(list, asString(v))
+			}
+			m.OrderingKeys = d.room.strings.join(m.OrderingKeys, list)
 		}
 		if len(b) > 1 && string(b[:1]) == "(" {
-			v, rest := d.cutVarint(b[1:])
-			m.Index, b = uint32(v), rest
+			v := uint64(b[1])
+			if v < 0x80 {
+				b = b[2:]
+			} else {
+				v, b = d.cutVarint(b[1:])
+			}
+			m.Index = uint32(v)
 		}
 		if len(b) > 1 && string(b[:1]) == "0" {
-			v, rest := d.cutVarint(b[1:])
-			m.Referenced, b = v != 0, rest
+			v := uint64(b[1])
+			if v < 0x80 {
+				b = b[2:]
+			} else {
+				v, b = d.cutVarint(b[1:])
+			}
+			m.Referenced = v != 0
 		}
 		if len(b) > 1 && string(b[:1]) == "8" {
-			v, rest := d.cutVarint(b[1:])
-			m.Batched, b = v != 0, rest
+			v := uint64(b[1])
+			if v < 0x80 {
+				b = b[2:]
+			} else {
+				v, b = d.cutVarint(b[1:])
+			}
+			m.Batched = v != 0
 		}
 		if len(b) > 1 && string(b[:1]) == "Y" {
 			v, rest := d.cutFixed64(b[1:])
-			m.Gateway, b = v, rest
+			b = rest
+			m.Gateway = v
 		}
-		for len(b) > 1 && string(b[:1]) == "b" {
-			v, rest := d.cutBytes(b[1:])
-			m.Resources, b = append(m.Resources, asString(v)), rest
+		if len(b) > 1 && string(b[:1]) == "b" {
+			list := d.room.strings.spare()
+			for more := true; more; more = len(b) > 1 && string(b[:1]) == "b" {
+				var v []byte
+				if n := int(b[1]) + 2; n < 130 && n <= len(b) {
+					v, b = b[2:n:n], b[n:]
+				} else {
+					v, b = d.cutBytes(b[1:])
+				}
+				list = append(list, asString(v))
+			}
+			m.Resources = d.room.strings.join(m.Resources, list)
 		}
 		if len(b) > 2 && string(b[:2]) == "\x80\x01" {
-			v, rest := d.cutVarint(b[2:])
-			m.Home, b = uint32(v), rest
+			v := uint64(b[2])
+			if v < 0x80 {
+				b = b[3:]
+			} else {
+				v, b = d.cutVarint(b[2:])
+			}
+			m.Home = uint32(v)
 		}
 		if len(b) > 2 && string(b[:2]) == "\x90\x01" {
-			v, rest := d.cutVarint(b[2:])
-			m.Tally, b = uint32(v), rest
+			v := uint64(b[2])
+			if v < 0x80 {
+				b = b[3:]
+			} else {
+				v, b = d.cutVarint(b[2:])
+			}
+			m.Tally = uint32(v)
 		}
 		if len(b) > 2 && string(b[:2]) == "\x98\b" {
-			v, rest := d.cutVarint(b[2:])
-			m.Refusable, b = v != 0, rest
+			v := uint64(b[2])
+			if v < 0x80 {
+				b = b[3:]
+			} else {
+				v, b = d.cutVarint(b[2:])
+			}
+			m.Refusable = v != 0
 		}
 		if len(b) > 2 && string(b[:2]) == "\xa0\b" {
-			v, rest := d.cutVarint(b[2:])
-			m.Irreversible, b = v != 0, rest
+			v := uint64(b[2])
+			if v < 0x80 {
+				b = b[3:]
+			} else {
+				v, b = d.cutVarint(b[2:])
+			}
+			m.Irreversible = v != 0
 		}
 		if len(b) == left {
 			b = d.leaveField(m, b)
@@ -1103,12 +1423,22 @@ func (d *Decoder) lendLogCall(b []byte) *LogCall {
 	for len(b) > 0 {
 		left := len(b)
 		if len(b) > 1 && string(b[:1]) == "\n" {
-			v, rest := d.cutBytes(b[1:])
-			m.PendingCall, b = d.lendPendingCall(v), rest
+			var v []byte
+			if n := int(b[1]) + 2; n < 130 && n <= len(b) {
+				v, b = b[2:n:n], b[n:]
+			} else {
+				v, b = d.cutBytes(b[1:])
+			}
+			m.PendingCall = d.lendPendingCall(v)
 		}
 		if len(b) > 2 && string(b[:2]) == "\xc0\a" {
-			v, rest := d.cutVarint(b[2:])
-			m.Informed, b = v != 0, rest
+			v := uint64(b[2])
+			if v < 0x80 {
+				b = b[3:]
+			} else {
+				v, b = d.cutVarint(b[2:])
+			}
+			m.Informed = v != 0
 		}
 		if len(b) == left {
 			b = d.leaveField(m, b)
@@ -1118,17 +1448,27 @@ func (d *Decoder) lendLogCall(b []byte) *LogCall {
 }
 
 func (d *Decoder) lendLookup(b []byte) *Lookup {
-	m := d.ofLookup.Next()
+	m := d.room.ofLookup.Next()
 	*m = Lookup{}
 	for len(b) > 0 {
 		left := len(b)
 		if len(b) > 1 && string(b[:1]) == "\b" {
-			v, rest := d.cutVarint(b[1:])
-			m.Position, b = v, rest
+			v := uint64(b[1])
+			if v < 0x80 {
+				b = b[2:]
+			} else {
+				v, b = d.cutVarint(b[1:])
+			}
+			m.Position = v
 		}
 		if len(b) > 1 && string(b[:1]) == "\x10" {
-			v, rest := d.cutVarint(b[1:])
-			m.Homes, b = uint32(v), rest
+			v := uint64(b[1])
+			if v < 0x80 {
+				b = b[2:]
+			} else {
+				v, b = d.cutVarint(b[1:])
+			}
+			m.Homes = uint32(v)
 		}
 		if len(b) == left {
 			b = d.leaveField(m, b)
@@ -1138,37 +1478,81 @@ func (d *Decoder) lendLookup(b []byte) *Lookup {
 }
 
 func (d *Decoder) lendOp(b []byte) *Op {
-	m := d.ofOp.Next()
+	m := d.room.ofOp.Next()
 	*m = Op{}
 	for len(b) > 0 {
 		left := len(b)
 		if len(b) > 1 && string(b[:1]) == "\b" {
-			v, rest := d.cutVarint(b[1:])
-			m.Kind, b = Op_Kind(v), rest
+			v := uint64(b[1])
+			if v < 0x80 {
+				b = b[2:]
+			} else {
+				v, b = d.cutVarint(b[1:])
+			}
+			m.Kind = Op_Kind(v)
 		}
 		if len(b) > 1 && string(b[:1]) == "\x12" {
-			v, rest := d.cutBytes(b[1:])
-			m.Field, b = asString(v), rest
+			var v []byte
+			if n := int(b[1]) + 2; n < 130 && n <= len(b) {
+				v, b = b[2:n:n], b[n:]
+			} else {
+				v, b = d.cutBytes(b[1:])
+			}
+			m.Field = asString(v)
 		}
 		if len(b) > 1 && string(b[:1]) == "\x1a" {
-			v, rest := d.cutBytes(b[1:])
-			m.Value, b = v, rest
+			var v []byte
+			if n := int(b[1]) + 2; n < 130 && n <= len(b) {
+				v, b = b[2:n:n], b[n:]
+			} else {
+				v, b = d.cutBytes(b[1:])
+			}
+			m.Value = v
 		}
 		if len(b) > 1 && string(b[:1]) == " " {
-			v, rest := d.cutVarint(b[1:])
-			m.Delta, b = signed(v), rest
+			v := uint64(b[1])
+			if v < 0x80 {
+				b = b[2:]
+			} else {
+				v, b = d.cutVarint(b[1:])
+			}
+			m.Delta = signed(v)
 		}
 		if len(b) > 1 && string(b[:1]) == "(" {
-			v, rest := d.cutVarint(b[1:])
-			m.Min, b = d.sint64s.Put(signed(v)), rest
+			v := uint64(b[1])
+			if v < 0x80 {
+				b = b[2:]
+			} else {
+				v, b = d.cutVarint(b[1:])
+			}
+			m.Min = d.room.int64s.Put(signed(v))
 		}
 		if len(b) > 1 && string(b[:1]) == "0" {
-			v, rest := d.cutVarint(b[1:])
-			m.Max, b = d.sint64s.Put(signed(v)), rest
+			v := uint64(b[1])
+			if v < 0x80 {
+				b = b[2:]
+			} else {
+				v, b = d.cutVarint(b[1:])
+			}
+			m.Max = d.room.int64s.Put(signed(v))
 		}
 		if len(b) > 1 && string(b[:1]) == "8" {
-			v, rest := d.cutVarint(b[1:])
-			m.Refused, b = v != 0, rest
+			v := uint64(b[1])
+			if v < 0x80 {
+				b = b[2:]
+			} else {
+				v, b = d.cutVarint(b[1:])
+			}
+			m.Refused = v != 0
+		}
+		if len(b) > 1 && string(b[:1]) == "@" {
+			v := uint64(b[1])
+			if v < 0x80 {
+				b = b[2:]
+			} else {
+				v, b = d.cutVarint(b[1:])
+			}
+			m.Scale = uint32(v)
 		}
 		if len(b) == left {
 			b = d.leaveField(m, b)
@@ -1178,19 +1562,31 @@ func (d *Decoder) lendOp(b []byte) *Op {
 }
 
 func (d *Decoder) lendOpaqueRead(b []byte) *OpaqueRead {
-	m := d.ofOpaqueRead.Next()
-	roomForResources := m.Resources[:0]
+	m := d.room.ofOpaqueRead.Next()
 	*m = OpaqueRead{}
-	m.Resources = roomForResources
 	for len(b) > 0 {
 		left := len(b)
-		for len(b) > 1 && string(b[:1]) == "\n" {
-			v, rest := d.cutBytes(b[1:])
-			m.Resources, b = append(m.Resources, asString(v)), rest
+		if len(b) > 1 && string(b[:1]) == "\n" {
+			list := d.room.strings.spare()
+			for more := true; more; more = len(b) > 1 && string(b[:1]) == "\n" {
+				var v []byte
+				if n := int(b[1]) + 2; n < 130 && n <= len(b) {
+					v, b = b[2:n:n], b[n:]
+				} else {
+					v, b = d.cutBytes(b[1:])
+				}
+				list = append(list, asString(v))
+			}
+			m.Resources = d.room.strings.join(m.Resources, list)
 		}
 		if len(b) > 1 && string(b[:1]) == "\x10" {
-			v, rest := d.cutVarint(b[1:])
-			m.Since, b = v, rest
+			v := uint64(b[1])
+			if v < 0x80 {
+				b = b[2:]
+			} else {
+				v, b = d.cutVarint(b[1:])
+			}
+			m.Since = v
 		}
 		if len(b) == left {
 			b = d.leaveField(m, b)
@@ -1201,72 +1597,147 @@ func (d *Decoder) lendOpaqueRead(b []byte) *OpaqueRead {
 
 func (d *Decoder) lendPendingCall(b []byte) *PendingCall {
 	m := d.ofPendingCall.Next()
-	roomForResources := m.Resources[:0]
-	roomForCommutes := m.Commutes[:0]
 	*m = PendingCall{}
-	m.Resources = roomForResources
-	m.Commutes = roomForCommutes
 	for len(b) > 0 {
 		left := len(b)
 		if len(b) > 1 && string(b[:1]) == "\n" {
-			v, rest := d.cutBytes(b[1:])
-			m.Name, b = v, rest
+			var v []byte
+			if n := int(b[1]) + 2; n < 130 && n <= len(b) {
+				v, b = b[2:n:n], b[n:]
+			} else {
+				v, b = d.cutBytes(b[1:])
+			}
+			m.Name = v
 		}
 		if len(b) > 1 && string(b[:1]) == "\x1a" {
-			v, rest := d.cutBytes(b[1:])
-			m.Service, b = asString(v), rest
+			var v []byte
+			if n := int(b[1]) + 2; n < 130 && n <= len(b) {
+				v, b = b[2:n:n], b[n:]
+			} else {
+				v, b = d.cutBytes(b[1:])
+			}
+			m.Service = asString(v)
 		}
 		if len(b) > 1 && string(b[:1]) == "\"" {
-			v, rest := d.cutBytes(b[1:])
-			m.Payload, b = v, rest
+			var v []byte
+			if n := int(b[1]) + 2; n < 130 && n <= len(b) {
+				v, b = b[2:n:n], b[n:]
+			} else {
+				v, b = d.cutBytes(b[1:])
+			}
+			m.Payload = v
 		}
-		for len(b) > 1 && string(b[:1]) == "*" {
-			v, rest := d.cutBytes(b[1:])
-			m.Resources, b = append(m.Resources, asString(v)), rest
+		if len(b) > 1 && string(b[:1]) == "*" {
+			list := d.room.strings.spare()
+			for more := true; more; more = len(b) > 1 && string(b[:1]) == "*" {
+				var v []byte
+				if n := int(b[1]) + 2; n < 130 && n <= len(b) {
+					v, b = b[2:n:n], b[n:]
+				} else {
+					v, b = d.cutBytes(b[1:])
+				}
+				list = append(list, asString(v))
+			}
+			m.Resources = d.room.strings.join(m.Resources, list)
 		}
 		if len(b) > 1 && string(b[:1]) == "0" {
-			v, rest := d.cutVarint(b[1:])
-			m.Account, b = v != 0, rest
+			v := uint64(b[1])
+			if v < 0x80 {
+				b = b[2:]
+			} else {
+				v, b = d.cutVarint(b[1:])
+			}
+			m.Account = v != 0
 		}
 		if len(b) > 1 && string(b[:1]) == "8" {
-			v, rest := d.cutVarint(b[1:])
-			m.Delta, b = signed(v), rest
+			v := uint64(b[1])
+			if v < 0x80 {
+				b = b[2:]
+			} else {
+				v, b = d.cutVarint(b[1:])
+			}
+			m.Delta = signed(v)
 		}
 		if len(b) > 1 && string(b[:1]) == "B" {
-			v, rest := d.cutBytes(b[1:])
-			m.Tool, b = asString(v), rest
+			var v []byte
+			if n := int(b[1]) + 2; n < 130 && n <= len(b) {
+				v, b = b[2:n:n], b[n:]
+			} else {
+				v, b = d.cutBytes(b[1:])
+			}
+			m.Tool = asString(v)
 		}
-		for len(b) > 1 && string(b[:1]) == "J" {
-			v, rest := d.cutBytes(b[1:])
-			m.Commutes, b = append(m.Commutes, asString(v)), rest
+		if len(b) > 1 && string(b[:1]) == "J" {
+			list := d.room.strings.spare()
+			for more := true; more; more = len(b) > 1 && string(b[:1]) == "J" {
+				var v []byte
+				if n := int(b[1]) + 2; n < 130 && n <= len(b) {
+					v, b = b[2:n:n], b[n:]
+				} else {
+					v, b = d.cutBytes(b[1:])
+				}
+				list = append(list, asString(v))
+			}
+			m.Commutes = d.room.strings.join(m.Commutes, list)
 		}
 		if len(b) > 2 && string(b[:2]) == "\xf0\x03" {
-			v, rest := d.cutVarint(b[2:])
-			m.Floor, b = d.sint64s.Put(signed(v)), rest
+			v := uint64(b[2])
+			if v < 0x80 {
+				b = b[3:]
+			} else {
+				v, b = d.cutVarint(b[2:])
+			}
+			m.Floor = d.room.int64s.Put(signed(v))
 		}
 		if len(b) > 2 && string(b[:2]) == "\xd0\x05" {
-			v, rest := d.cutVarint(b[2:])
-			m.FreshForMs, b = int64(v), rest
+			v := uint64(b[2])
+			if v < 0x80 {
+				b = b[3:]
+			} else {
+				v, b = d.cutVarint(b[2:])
+			}
+			m.FreshForMs = int64(v)
 		}
 		if len(b) > 2 && string(b[:2]) == "\xa0\x06" {
-			v, rest := d.cutVarint(b[2:])
-			m.ConfigurationVersion, b = v, rest
+			v := uint64(b[2])
+			if v < 0x80 {
+				b = b[3:]
+			} else {
+				v, b = d.cutVarint(b[2:])
+			}
+			m.ConfigurationVersion = v
 		}
 		if len(b) > 2 && string(b[:2]) == "\xb0\x0e" {
-			v, rest := d.cutVarint(b[2:])
-			m.Ceiling, b = d.sint64s.Put(signed(v)), rest
+			v := uint64(b[2])
+			if v < 0x80 {
+				b = b[3:]
+			} else {
+				v, b = d.cutVarint(b[2:])
+			}
+			m.Ceiling = d.room.int64s.Put(signed(v))
 		}
 		if len(b) > 2 && string(b[:2]) == "\xb8\x0e" {
-			v, rest := d.cutVarint(b[2:])
-			m.SharesWithOpposites, b = v != 0, rest
+			v := uint64(b[2])
+			if v < 0x80 {
+				b = b[3:]
+			} else {
+				v, b = d.cutVarint(b[2:])
+			}
+			m.SharesWithOpposites = v != 0
 		}
 		if len(b) > 2 && string(b[:2]) == "\xe15" {
 			v, rest := d.cutFixed64(b[2:])
-			m.Origin, b = v, rest
+			b = rest
+			m.Origin = v
 		}
 		if len(b) > 2 && string(b[:2]) == "\xc0M" {
-			v, rest := d.cutVarint(b[2:])
-			m.DescribesTrace, b = v != 0, rest
+			v := uint64(b[2])
+			if v < 0x80 {
+				b = b[3:]
+			} else {
+				v, b = d.cutVarint(b[2:])
+			}
+			m.DescribesTrace = v != 0
 		}
 		if len(b) == left {
 			b = d.leaveField(m, b)
@@ -1281,28 +1752,54 @@ func (d *Decoder) lendReport(b []byte) *Report {
 	for len(b) > 0 {
 		left := len(b)
 		if len(b) > 1 && string(b[:1]) == "\b" {
-			v, rest := d.cutVarint(b[1:])
-			m.Effect, b = v, rest
+			v := uint64(b[1])
+			if v < 0x80 {
+				b = b[2:]
+			} else {
+				v, b = d.cutVarint(b[1:])
+			}
+			m.Effect = v
 		}
 		if len(b) > 1 && string(b[:1]) == "\x10" {
-			v, rest := d.cutVarint(b[1:])
-			m.Grant, b = v, rest
+			v := uint64(b[1])
+			if v < 0x80 {
+				b = b[2:]
+			} else {
+				v, b = d.cutVarint(b[1:])
+			}
+			m.Grant = v
 		}
 		if len(b) > 1 && string(b[:1]) == "\x1a" {
-			v, rest := d.cutBytes(b[1:])
-			m.Result, b = d.lendResult(v), rest
+			var v []byte
+			if n := int(b[1]) + 2; n < 130 && n <= len(b) {
+				v, b = b[2:n:n], b[n:]
+			} else {
+				v, b = d.cutBytes(b[1:])
+			}
+			m.Result = d.lendResult(v)
 		}
 		if len(b) > 1 && string(b[:1]) == "(" {
-			v, rest := d.cutVarint(b[1:])
-			m.Home, b = uint32(v), rest
+			v := uint64(b[1])
+			if v < 0x80 {
+				b = b[2:]
+			} else {
+				v, b = d.cutVarint(b[1:])
+			}
+			m.Home = uint32(v)
 		}
 		if len(b) > 2 && string(b[:2]) == "\xa1\x10" {
 			v, rest := d.cutFixed64(b[2:])
-			m.Leadership, b = d.fixed64s.Put(v), rest
+			b = rest
+			m.Leadership = d.room.uint64s.Put(v)
 		}
 		if len(b) > 2 && string(b[:2]) == "\xb0J" {
-			v, rest := d.cutVarint(b[2:])
-			m.Window, b = uint32(v), rest
+			v := uint64(b[2])
+			if v < 0x80 {
+				b = b[3:]
+			} else {
+				v, b = d.cutVarint(b[2:])
+			}
+			m.Window = uint32(v)
 		}
 		if len(b) == left {
 			b = d.leaveField(m, b)
@@ -1317,24 +1814,49 @@ func (d *Decoder) lendResult(b []byte) *Result {
 	for len(b) > 0 {
 		left := len(b)
 		if len(b) > 1 && string(b[:1]) == "\b" {
-			v, rest := d.cutVarint(b[1:])
-			m.Kind, b = Result_Kind(v), rest
+			v := uint64(b[1])
+			if v < 0x80 {
+				b = b[2:]
+			} else {
+				v, b = d.cutVarint(b[1:])
+			}
+			m.Kind = Result_Kind(v)
 		}
 		if len(b) > 1 && string(b[:1]) == "\x12" {
-			v, rest := d.cutBytes(b[1:])
-			m.Value, b = v, rest
+			var v []byte
+			if n := int(b[1]) + 2; n < 130 && n <= len(b) {
+				v, b = b[2:n:n], b[n:]
+			} else {
+				v, b = d.cutBytes(b[1:])
+			}
+			m.Value = v
 		}
 		if len(b) > 1 && string(b[:1]) == " " {
-			v, rest := d.cutVarint(b[1:])
-			m.Balance, b = d.sint64s.Put(signed(v)), rest
+			v := uint64(b[1])
+			if v < 0x80 {
+				b = b[2:]
+			} else {
+				v, b = d.cutVarint(b[1:])
+			}
+			m.Balance = d.room.int64s.Put(signed(v))
 		}
 		if len(b) > 1 && string(b[:1]) == "(" {
-			v, rest := d.cutVarint(b[1:])
-			m.Version, b = v, rest
+			v := uint64(b[1])
+			if v < 0x80 {
+				b = b[2:]
+			} else {
+				v, b = d.cutVarint(b[1:])
+			}
+			m.Version = v
 		}
 		if len(b) > 2 && string(b[:2]) == "\xa0\x10" {
-			v, rest := d.cutVarint(b[2:])
-			m.Status, b = uint32(v), rest
+			v := uint64(b[2])
+			if v < 0x80 {
+				b = b[3:]
+			} else {
+				v, b = d.cutVarint(b[2:])
+			}
+			m.Status = uint32(v)
 		}
 		if len(b) == left {
 			b = d.leaveField(m, b)
@@ -1349,12 +1871,22 @@ func (d *Decoder) lendRow(b []byte) *Row {
 	for len(b) > 0 {
 		left := len(b)
 		if len(b) > 1 && string(b[:1]) == "\n" {
-			v, rest := d.cutBytes(b[1:])
-			m.Resource, b = asString(v), rest
+			var v []byte
+			if n := int(b[1]) + 2; n < 130 && n <= len(b) {
+				v, b = b[2:n:n], b[n:]
+			} else {
+				v, b = d.cutBytes(b[1:])
+			}
+			m.Resource = asString(v)
 		}
 		if len(b) > 1 && string(b[:1]) == "\x12" {
-			v, rest := d.cutBytes(b[1:])
-			m.Value, b = v, rest
+			var v []byte
+			if n := int(b[1]) + 2; n < 130 && n <= len(b) {
+				v, b = b[2:n:n], b[n:]
+			} else {
+				v, b = d.cutBytes(b[1:])
+			}
+			m.Value = v
 		}
 		if len(b) == left {
 			b = d.leaveField(m, b)
@@ -1364,61 +1896,120 @@ func (d *Decoder) lendRow(b []byte) *Row {
 }
 
 func (d *Decoder) lendSeal(b []byte) *Seal {
-	m := d.ofSeal.Next()
-	roomForRecords := m.Records[:0]
-	roomForOpaqueReads := m.OpaqueReads[:0]
-	roomForPendingCalls := m.PendingCalls[:0]
-	roomForHeld := m.Held[:0]
+	m := d.room.ofSeal.Next()
 	*m = Seal{}
-	m.Records = roomForRecords
-	m.OpaqueReads = roomForOpaqueReads
-	m.PendingCalls = roomForPendingCalls
-	m.Held = roomForHeld
 	for len(b) > 0 {
 		left := len(b)
 		if len(b) > 1 && string(b[:1]) == "\b" {
-			v, rest := d.cutVarint(b[1:])
-			m.Number, b = uint32(v), rest
+			v := uint64(b[1])
+			if v < 0x80 {
+				b = b[2:]
+			} else {
+				v, b = d.cutVarint(b[1:])
+			}
+			m.Number = uint32(v)
 		}
-		for len(b) > 1 && string(b[:1]) == "\x12" {
-			v, rest := d.cutBytes(b[1:])
-			m.Records, b = append(m.Records, d.lendAccess(v)), rest
+		if len(b) > 1 && string(b[:1]) == "\x12" {
+			list := d.room.listsOfAccess.spare()
+			for more := true; more; more = len(b) > 1 && string(b[:1]) == "\x12" {
+				var v []byte
+				if n := int(b[1]) + 2; n < 130 && n <= len(b) {
+					v, b = b[2:n:n], b[n:]
+				} else {
+					v, b = d.cutBytes(b[1:])
+				}
+				list = append(list, d.lendAccess(v))
+			}
+			m.Records = d.room.listsOfAccess.join(m.Records, list)
 		}
-		for len(b) > 1 && string(b[:1]) == "\x1a" {
-			v, rest := d.cutBytes(b[1:])
-			m.OpaqueReads, b = append(m.OpaqueReads, d.lendOpaqueRead(v)), rest
+		if len(b) > 1 && string(b[:1]) == "\x1a" {
+			list := d.room.listsOfOpaqueRead.spare()
+			for more := true; more; more = len(b) > 1 && string(b[:1]) == "\x1a" {
+				var v []byte
+				if n := int(b[1]) + 2; n < 130 && n <= len(b) {
+					v, b = b[2:n:n], b[n:]
+				} else {
+					v, b = d.cutBytes(b[1:])
+				}
+				list = append(list, d.lendOpaqueRead(v))
+			}
+			m.OpaqueReads = d.room.listsOfOpaqueRead.join(m.OpaqueReads, list)
 		}
-		for len(b) > 1 && string(b[:1]) == "\"" {
-			v, rest := d.cutBytes(b[1:])
-			m.PendingCalls, b = d.unpackVarint(m.PendingCalls, v), rest
+		if len(b) > 1 && string(b[:1]) == "\"" {
+			var v []byte
+			if n := int(b[1]) + 2; n < 130 && n <= len(b) {
+				v, b = b[2:n:n], b[n:]
+			} else {
+				v, b = d.cutBytes(b[1:])
+			}
+			m.PendingCalls = d.room.uint64s.join(m.PendingCalls, d.unpackVarint(d.room.uint64s.spare(), v))
 		}
-		for len(b) > 1 && string(b[:1]) == "*" {
-			v, rest := d.cutBytes(b[1:])
-			m.Held, b = append(m.Held, d.lendHeld(v)), rest
+		if len(b) > 1 && string(b[:1]) == "*" {
+			list := d.room.listsOfHeld.spare()
+			for more := true; more; more = len(b) > 1 && string(b[:1]) == "*" {
+				var v []byte
+				if n := int(b[1]) + 2; n < 130 && n <= len(b) {
+					v, b = b[2:n:n], b[n:]
+				} else {
+					v, b = d.cutBytes(b[1:])
+				}
+				list = append(list, d.lendHeld(v))
+			}
+			m.Held = d.room.listsOfHeld.join(m.Held, list)
 		}
 		if len(b) > 1 && string(b[:1]) == "2" {
-			v, rest := d.cutBytes(b[1:])
-			m.Result, b = v, rest
+			var v []byte
+			if n := int(b[1]) + 2; n < 130 && n <= len(b) {
+				v, b = b[2:n:n], b[n:]
+			} else {
+				v, b = d.cutBytes(b[1:])
+			}
+			m.Result = v
 		}
 		if len(b) > 1 && string(b[:1]) == "8" {
-			v, rest := d.cutVarint(b[1:])
-			m.BudgetMs, b = uint32(v), rest
+			v := uint64(b[1])
+			if v < 0x80 {
+				b = b[2:]
+			} else {
+				v, b = d.cutVarint(b[1:])
+			}
+			m.BudgetMs = uint32(v)
 		}
 		if len(b) > 1 && string(b[:1]) == "R" {
-			v, rest := d.cutBytes(b[1:])
-			m.Tools, b = v, rest
+			var v []byte
+			if n := int(b[1]) + 2; n < 130 && n <= len(b) {
+				v, b = b[2:n:n], b[n:]
+			} else {
+				v, b = d.cutBytes(b[1:])
+			}
+			m.Tools = v
 		}
 		if len(b) > 2 && string(b[:2]) == "\xa0\x06" {
-			v, rest := d.cutVarint(b[2:])
-			m.ConfigurationVersion, b = v, rest
+			v := uint64(b[2])
+			if v < 0x80 {
+				b = b[3:]
+			} else {
+				v, b = d.cutVarint(b[2:])
+			}
+			m.ConfigurationVersion = v
 		}
 		if len(b) > 2 && string(b[:2]) == "\x92\b" {
-			v, rest := d.cutBytes(b[2:])
-			m.Decider, b = d.lendDecider(v), rest
+			var v []byte
+			if n := int(b[2]) + 3; n < 131 && n <= len(b) {
+				v, b = b[3:n:n], b[n:]
+			} else {
+				v, b = d.cutBytes(b[2:])
+			}
+			m.Decider = d.lendDecider(v)
 		}
 		if len(b) > 3 && string(b[:3]) == "\u062f\x01" {
-			v, rest := d.cutVarint(b[3:])
-			m.ListsDropped, b = v != 0, rest
+			v := uint64(b[3])
+			if v < 0x80 {
+				b = b[4:]
+			} else {
+				v, b = d.cutVarint(b[3:])
+			}
+			m.ListsDropped = v != 0
 		}
 		if len(b) == left {
 			b = d.leaveField(m, b)
@@ -1433,16 +2024,23 @@ func (d *Decoder) lendSubmit(b []byte) *Submit {
 	for len(b) > 0 {
 		left := len(b)
 		if len(b) > 1 && string(b[:1]) == "\n" {
-			v, rest := d.cutBytes(b[1:])
-			m.Request, b = d.lendAPISubmitRequest(v), rest
+			var v []byte
+			if n := int(b[1]) + 2; n < 130 && n <= len(b) {
+				v, b = b[2:n:n], b[n:]
+			} else {
+				v, b = d.cutBytes(b[1:])
+			}
+			m.Request = d.lendAPISubmitRequest(v)
 		}
 		if len(b) > 1 && string(b[:1]) == "\x11" {
 			v, rest := d.cutFixed64(b[1:])
-			m.Digest, b = v, rest
+			b = rest
+			m.Digest = v
 		}
 		if len(b) > 3 && string(b[:3]) == "\x81\x8d\x04" {
 			v, rest := d.cutFixed64(b[3:])
-			m.ExactDigest, b = v, rest
+			b = rest
+			m.ExactDigest = v
 		}
 		if len(b) == left {
 			b = d.leaveField(m, b)
@@ -1457,16 +2055,31 @@ func (d *Decoder) lendTake(b []byte) *Take {
 	for len(b) > 0 {
 		left := len(b)
 		if len(b) > 1 && string(b[:1]) == "\n" {
-			v, rest := d.cutBytes(b[1:])
-			m.Request, b = d.lendAPITake(v), rest
+			var v []byte
+			if n := int(b[1]) + 2; n < 130 && n <= len(b) {
+				v, b = b[2:n:n], b[n:]
+			} else {
+				v, b = d.cutBytes(b[1:])
+			}
+			m.Request = d.lendAPITake(v)
 		}
 		if len(b) > 1 && string(b[:1]) == "\x18" {
-			v, rest := d.cutVarint(b[1:])
-			m.TimeoutUs, b = int64(v), rest
+			v := uint64(b[1])
+			if v < 0x80 {
+				b = b[2:]
+			} else {
+				v, b = d.cutVarint(b[1:])
+			}
+			m.TimeoutUs = int64(v)
 		}
 		if len(b) > 3 && string(b[:3]) == "\xc0\xce\x03" {
-			v, rest := d.cutVarint(b[3:])
-			m.Id, b = v, rest
+			v := uint64(b[3])
+			if v < 0x80 {
+				b = b[4:]
+			} else {
+				v, b = d.cutVarint(b[3:])
+			}
+			m.Id = v
 		}
 		if len(b) == left {
 			b = d.leaveField(m, b)
@@ -1477,34 +2090,61 @@ func (d *Decoder) lendTake(b []byte) *Take {
 
 func (d *Decoder) lendVerdict(b []byte) *Verdict {
 	m := d.ofVerdict.Next()
-	roomForRows := m.Rows[:0]
-	roomForWritten := m.Written[:0]
-	roomForOverwritten := m.Overwritten[:0]
 	*m = Verdict{}
-	m.Rows = roomForRows
-	m.Written = roomForWritten
-	m.Overwritten = roomForOverwritten
 	for len(b) > 0 {
 		left := len(b)
 		if len(b) > 1 && string(b[:1]) == "\b" {
-			v, rest := d.cutVarint(b[1:])
-			m.Kind, b = Verdict_Kind(v), rest
+			v := uint64(b[1])
+			if v < 0x80 {
+				b = b[2:]
+			} else {
+				v, b = d.cutVarint(b[1:])
+			}
+			m.Kind = Verdict_Kind(v)
 		}
 		if len(b) > 1 && string(b[:1]) == "\x10" {
-			v, rest := d.cutVarint(b[1:])
-			m.Number, b = v, rest
+			v := uint64(b[1])
+			if v < 0x80 {
+				b = b[2:]
+			} else {
+				v, b = d.cutVarint(b[1:])
+			}
+			m.Number = v
 		}
-		for len(b) > 1 && string(b[:1]) == "\"" {
-			v, rest := d.cutBytes(b[1:])
-			m.Rows, b = append(m.Rows, d.lendRow(v)), rest
+		if len(b) > 1 && string(b[:1]) == "\"" {
+			list := d.listsOfRow.spare()
+			for more := true; more; more = len(b) > 1 && string(b[:1]) == "\"" {
+				var v []byte
+				if n := int(b[1]) + 2; n < 130 && n <= len(b) {
+					v, b = b[2:n:n], b[n:]
+				} else {
+					v, b = d.cutBytes(b[1:])
+				}
+				list = append(list, d.lendRow(v))
+			}
+			m.Rows = d.listsOfRow.join(m.Rows, list)
 		}
-		for len(b) > 2 && string(b[:2]) == "\xa2Q" {
-			v, rest := d.cutBytes(b[2:])
-			m.Written, b = append(m.Written, asString(v)), rest
+		if len(b) > 2 && string(b[:2]) == "\xa2Q" {
+			list := d.room.strings.spare()
+			for more := true; more; more = len(b) > 2 && string(b[:2]) == "\xa2Q" {
+				var v []byte
+				if n := int(b[2]) + 3; n < 131 && n <= len(b) {
+					v, b = b[3:n:n], b[n:]
+				} else {
+					v, b = d.cutBytes(b[2:])
+				}
+				list = append(list, asString(v))
+			}
+			m.Written = d.room.strings.join(m.Written, list)
 		}
-		for len(b) > 3 && string(b[:3]) == "\xe2\xbb\x03" {
-			v, rest := d.cutBytes(b[3:])
-			m.Overwritten, b = d.unpackFixed64(m.Overwritten, v), rest
+		if len(b) > 3 && string(b[:3]) == "\xe2\xbb\x03" {
+			var v []byte
+			if n := int(b[3]) + 4; n < 132 && n <= len(b) {
+				v, b = b[4:n:n], b[n:]
+			} else {
+				v, b = d.cutBytes(b[3:])
+			}
+			m.Overwritten = d.room.uint64s.join(m.Overwritten, d.unpackFixed64(d.room.uint64s.spare(), v))
 		}
 		if len(b) == left {
 			b = d.leaveField(m, b)
@@ -1515,34 +2155,75 @@ func (d *Decoder) lendVerdict(b []byte) *Verdict {
 
 func (d *Decoder) lendVerdicts(b []byte) *Verdicts {
 	m := d.ofVerdicts.Next()
-	roomForVerdicts := m.Verdicts[:0]
 	*m = Verdicts{}
-	m.Verdicts = roomForVerdicts
 	for len(b) > 0 {
 		left := len(b)
 		if len(b) > 1 && string(b[:1]) == "\n" {
-			v, rest := d.cutBytes(b[1:])
-			m.Service, b = asString(v), rest
+			var v []byte
+			if n := int(b[1]) + 2; n < 130 && n <= len(b) {
+				v, b = b[2:n:n], b[n:]
+			} else {
+				v, b = d.cutBytes(b[1:])
+			}
+			m.Service = asString(v)
 		}
 		if len(b) > 1 && string(b[:1]) == "\x10" {
-			v, rest := d.cutVarint(b[1:])
-			m.Incarnation, b = v, rest
+			v := uint64(b[1])
+			if v < 0x80 {
+				b = b[2:]
+			} else {
+				v, b = d.cutVarint(b[1:])
+			}
+			m.Incarnation = v
 		}
 		if len(b) > 1 && string(b[:1]) == "\x18" {
-			v, rest := d.cutVarint(b[1:])
-			m.Grant, b = v, rest
+			v := uint64(b[1])
+			if v < 0x80 {
+				b = b[2:]
+			} else {
+				v, b = d.cutVarint(b[1:])
+			}
+			m.Grant = v
 		}
-		for len(b) > 1 && string(b[:1]) == "\"" {
-			v, rest := d.cutBytes(b[1:])
-			m.Verdicts, b = append(m.Verdicts, d.lendVerdict(v)), rest
+		if len(b) > 1 && string(b[:1]) == "\"" {
+			list := d.listsOfVerdict.spare()
+			for more := true; more; more = len(b) > 1 && string(b[:1]) == "\"" {
+				var v []byte
+				if n := int(b[1]) + 2; n < 130 && n <= len(b) {
+					v, b = b[2:n:n], b[n:]
+				} else {
+					v, b = d.cutBytes(b[1:])
+				}
+				list = append(list, d.lendVerdict(v))
+			}
+			m.Verdicts = d.listsOfVerdict.join(m.Verdicts, list)
 		}
 		if len(b) > 2 && string(b[:2]) == "\x92N" {
-			v, rest := d.cutBytes(b[2:])
-			m.Server, b = asString(v), rest
+			var v []byte
+			if n := int(b[2]) + 3; n < 131 && n <= len(b) {
+				v, b = b[3:n:n], b[n:]
+			} else {
+				v, b = d.cutBytes(b[2:])
+			}
+			m.Server = asString(v)
 		}
 		if len(b) > 3 && string(b[:3]) == "\xc0\xfa\x05" {
-			v, rest := d.cutVarint(b[3:])
-			m.BusyUs, b = int64(v), rest
+			v := uint64(b[3])
+			if v < 0x80 {
+				b = b[4:]
+			} else {
+				v, b = d.cutVarint(b[3:])
+			}
+			m.BusyUs = int64(v)
+		}
+		if len(b) > 3 && string(b[:3]) == "\x80\xb9\x06" {
+			v := uint64(b[3])
+			if v < 0x80 {
+				b = b[4:]
+			} else {
+				v, b = d.cutVarint(b[3:])
+			}
+			m.LeastUs = int64(v)
 		}
 		if len(b) == left {
 			b = d.leaveField(m, b)
@@ -1557,16 +2238,31 @@ func (d *Decoder) lendWrite(b []byte) *Write {
 	for len(b) > 0 {
 		left := len(b)
 		if len(b) > 1 && string(b[:1]) == "\n" {
-			v, rest := d.cutBytes(b[1:])
-			m.Resource, b = asString(v), rest
+			var v []byte
+			if n := int(b[1]) + 2; n < 130 && n <= len(b) {
+				v, b = b[2:n:n], b[n:]
+			} else {
+				v, b = d.cutBytes(b[1:])
+			}
+			m.Resource = asString(v)
 		}
 		if len(b) > 1 && string(b[:1]) == "\x10" {
-			v, rest := d.cutVarint(b[1:])
-			m.Version, b = v, rest
+			v := uint64(b[1])
+			if v < 0x80 {
+				b = b[2:]
+			} else {
+				v, b = d.cutVarint(b[1:])
+			}
+			m.Version = v
 		}
 		if len(b) > 1 && string(b[:1]) == "\x1a" {
-			v, rest := d.cutBytes(b[1:])
-			m.Value, b = v, rest
+			var v []byte
+			if n := int(b[1]) + 2; n < 130 && n <= len(b) {
+				v, b = b[2:n:n], b[n:]
+			} else {
+				v, b = d.cutBytes(b[1:])
+			}
+			m.Value = v
 		}
 		if len(b) == left {
 			b = d.leaveField(m, b)
@@ -1593,8 +2289,7 @@ func _(m *Base) {
 // Append appends what MarshalVT returns.
 func (m *Base) Append(b []byte) []byte {
 	if m == nil ||
-		len(m.unknownFields) > 0 ||
-		m.Pending {
+		len(m.unknownFields) > 0 {
 		return Append(b, m)
 	}
 	if len(m.Resource) > 0 {
@@ -1619,6 +2314,10 @@ func (m *Base) Append(b []byte) []byte {
 	}
 	if m.Deferred {
 		b = append(b, 0x30)
+		b = appendVarint(b, 1)
+	}
+	if m.Pending {
+		b = append(b, 0xe0, 0x99, 0x06)
 		b = appendVarint(b, 1)
 	}
 	return b
@@ -2063,6 +2762,7 @@ func _(m *Links) {
 		m.HoldPhase,
 		m.PatientUntilUs,
 		m.Admitted,
+		m.RateKey,
 		m.ClockErrorMs,
 		m.HoldOverInUs,
 		m.HoldEndsInMs,
@@ -2121,6 +2821,7 @@ func (m *Links) Append(b []byte) []byte {
 		m.HoldPhase != 0 ||
 		m.PatientUntilUs != 0 ||
 		m.Admitted ||
+		m.RateKey != 0 ||
 		m.ClockErrorMs != 0 ||
 		m.HoldOverInUs != 0 ||
 		m.HoldEndsInMs != 0 {
@@ -2449,6 +3150,7 @@ func _(m *Reply) {
 		m.HomeIsDown,
 		m.HasPlace,
 		m.ClosedLanes,
+		m.FullDatabases,
 		m.Undoing,
 		m.LostLeases,
 		m.Strangers,
@@ -2523,6 +3225,7 @@ func (m *Reply) Append(b []byte) []byte {
 		m.HomeIsDown ||
 		m.HasPlace ||
 		len(m.ClosedLanes) > 0 ||
+		len(m.FullDatabases) > 0 ||
 		m.Undoing ||
 		len(m.LostLeases) > 0 ||
 		len(m.Strangers) > 0 ||

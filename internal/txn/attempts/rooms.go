@@ -1,30 +1,31 @@
 package attempts
 
 import (
+	"cmp"
 	"slices"
 
 	"sluice/internal/gotune/prefetch"
 	"sluice/internal/transport/wire"
 )
 
-// keptRooms bounds the memory that waits for later seals.
-const keptRooms = 1024
+// rooms is the memory of the seals that wait.
+type rooms struct {
+	lender    *wire.Decoder // of the last commands, or nil
+	own       wire.Decoder
+	discarded []*wire.SealRoom
+}
 
-// rooms is the memory of the seals that have been answered.
-type rooms struct{ discarded, free []*wire.SealRoom }
+// BorrowFrom precedes some commands. It takes the Decoder that lends them, or nil.
+func (a *Table) BorrowFrom(lender *wire.Decoder) { a.rooms.lender = lender }
 
-// Copy returns a copy of a wait that has just arrived. The messages and lists of a seal last until the end of the
-// entry in which it is discarded, unless it asks for approval: package approvals keeps parts of those.
-func (a *Table) Copy(t *Attempt, w *wire.Wait) *wire.Wait {
+// Copy returns a copy of a wait that has just arrived, and the size of its command. The messages and lists of a seal last until
+// the end of the entry in which it is discarded, unless it asks for approval: package approvals keeps parts of those.
+func (a *Table) Copy(t *Attempt, w *wire.Wait) (kept *wire.Wait, size int) {
 	if seal := w.Command.GetSeal(); seal == nil || seal.Ask != nil {
-		return wire.Copy(w)
+		return wire.Copy(w), w.Command.SizeVT()
 	}
-	if last := len(a.rooms.free) - 1; last >= 0 {
-		t.sealRoom, a.rooms.free = a.rooms.free[last], a.rooms.free[:last]
-	} else {
-		t.sealRoom = new(wire.SealRoom)
-	}
-	return t.sealRoom.Keep(w)
+	t.sealRoom, kept, size = cmp.Or(a.rooms.lender, &a.rooms.own).Keep(w)
+	return kept, size
 }
 
 // Discard takes a wait that has been answered.
@@ -37,9 +38,7 @@ func (a *Table) Discard(t *Attempt, w *wire.Wait) {
 // EndEntry must follow each entry of the log.
 func (a *Table) EndEntry() {
 	for _, room := range a.rooms.discarded {
-		if room.Wipe(); len(a.rooms.free) < keptRooms {
-			a.rooms.free = append(a.rooms.free, room)
-		}
+		room.Free()
 	}
 	a.rooms.discarded = slices.Delete(a.rooms.discarded, 0, len(a.rooms.discarded))
 }

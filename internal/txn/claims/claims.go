@@ -36,6 +36,7 @@ type Table struct {
 	byTimestamp map[frontier.Timestamp]*claimant
 	budgets     *btree.BTreeG[*claimant] // those that are running, by their end
 	readQueues  map[string]*readQueue    // by record
+	margins     margins
 	waits
 }
 
@@ -57,7 +58,7 @@ type use struct {
 func Load(set *table.Set, log *cluster.State, open *attempts.Table, resources *resources.Table) *Table {
 	c := &Table{
 		log: log, attempts: open, resources: resources, rows: table.Resident[uint64, claimant](set, 'm'),
-		byTimestamp: map[frontier.Timestamp]*claimant{}, budgets: btree.NewG(16, endsSooner), waits: newWaits(),
+		byTimestamp: map[frontier.Timestamp]*claimant{}, budgets: btree.NewG(16, endsSooner), waits: newWaits(), margins: margins{},
 		readers: table.Resident[string, wire.ReadQueueRow](set, 'M'), readQueues: map[string]*readQueue{},
 		rests: table.Resident[string, wire.WideRestRow](set, '~'),
 	}
@@ -198,6 +199,9 @@ func (c *Table) ClaimAnswers(t *attempts.Attempt, resource string, answers []*wi
 	for _, op := range answers {
 		claim.Answers = append(claim.Answers, wire.Copy(op))
 	}
+	if margin := c.margins[resource]; margin != nil {
+		margin.Count(answers, +1)
+	}
 	c.keepBudget(h)
 }
 
@@ -254,8 +258,8 @@ func (c *Table) Release(t *attempts.Attempt) {
 	}
 	h := c.claimant(t)
 	for _, claim := range h.Claims {
-		if claim.Mode != uint32(frontier.Answers) && h.ClaimedUs != untimed {
-			c.resources.NoteRepair(claim.Resource, c.log.ClockUs-h.ClaimedUs)
+		if claim.Mode != uint32(frontier.Answers) {
+			c.noteRepair(h, claim.Resource)
 		}
 	}
 	c.charge(t.Born)

@@ -11,23 +11,51 @@ import (
 	"sluice/internal/txn/frontier"
 )
 
-// Victim returns the youngest attempt of a cycle that t closes by waiting for o, and what that attempt must leave to
-// the next one of its id. It returns nil if there is no cycle. The caller aborts the victim, and asks again.
+// Deadlock returns the attempts of a cycle that t closes by waiting for o, or nil. The caller breaks that, and asks again.
 //
 //	A locks doc/1 with a pending call      B locks doc/2 with a pending call
 //	A calls on doc/2, and waits for B      B calls on doc/1, and would wait for A until a deadline
-func (c *Table) Victim(t *attempts.Attempt, o *Blocker) (*attempts.Attempt, *wire.RetryState) {
+func (c *Table) Deadlock(t *attempts.Attempt, o *Blocker) []*attempts.Attempt {
 	// Waits at the gate all point from younger to older, so alone they close no cycle. An intent waits for no attempt.
 	if c.lockWaits == 0 || o.Holder == t || o.Holder.HasIntent || t.Decided || o.Holder.Decided {
-		return nil, nil
+		return nil
 	}
 	cycle := c.path(o.Holder, t, map[*attempts.Attempt]bool{})
 	if cycle == nil && !o.AtGate && c.outranks(t, o.Holder) {
 		cycle = []*attempts.Attempt{t, o.Holder}
 	}
-	if cycle == nil {
-		return nil, nil
+	return cycle
+}
+
+// maxStandBacks bounds the work of one command, whatever waits for the reader.
+const maxStandBacks = 32
+
+// MayStandBack reports whether an attempt holds nothing but the claims of a read that it waits to make.
+// One that reads just what another in the cycle waits to write does not stand back, since those learn from a deadlock to take turns (P5).
+func (c *Table) MayStandBack(t *attempts.Attempt, cycle []*attempts.Attempt) bool {
+	writesTheSame := func(other *attempts.Attempt) bool {
+		return other != t && slices.Equal(t.Waits[0].Command.GetOpaqueRead().Resources, []string{contestedBy(other)})
 	}
+	onlyWaitsToRead := len(t.Waits) == 1 && t.Waits[0].Command.GetOpaqueRead() != nil && t.Repairs == 0 && len(t.PendingCalls) == 0
+	return onlyWaitsToRead && !slices.ContainsFunc(cycle, writesTheSame) && !c.HasScope(t) && len(c.of(t).GetAdvisory()) == 0 && c.of(t).GetOverruns() < maxStandBacks && c.readersStandBack()
+}
+
+// StandBack breaks a deadlock at no cost in work: such a reader claims again, behind all who wait now. Later newcomers still wait for it. Otherwise:
+//
+//	a report claims the orders and the accounts, and waits for A's order     A wants to charge an account, and is undone as the younger
+func (c *Table) StandBack(t *attempts.Attempt) {
+	t.Edit()
+	c.Dequeue(t, t.Waits[0])
+	c.Overrun(t) // so its next claims last longer, as they must for those that it lets in
+	h := c.claimant(t)
+	delete(c.byTimestamp, t.Age())
+	t.Timestamp = c.log.Next()
+	c.byTimestamp[t.Age()] = h
+	c.Wake(t)
+}
+
+// Victim returns the youngest attempt of a deadlock over o, and what that attempt must leave to the next one of its id.
+func Victim(cycle []*attempts.Attempt, o *Blocker) (*attempts.Attempt, *wire.RetryState) {
 	victim := slices.MaxFunc(cycle, bySeniority)
 	retryState := &wire.RetryState{Since: victim.Seniority(), Resource: strings.Clone(cmp.Or(contestedBy(victim), o.Resource))}
 	if slices.ContainsFunc(cycle, awaitsFunds) {

@@ -146,6 +146,7 @@ func (c *Table) RestedUs(t *attempts.Attempt) int64 { return c.of(t).GetRestedUs
 
 // TendRests is part of each sweep, and comes before its time is noted.
 func (c *Table) TendRests() {
+	clear(c.margins)
 	holders := slices.Sorted(maps.Keys(c.byHolder))
 	c.charge(holders...)
 	c.lapseUnnamed(holders)

@@ -34,6 +34,16 @@ func Overwrite(seal *wire.Seal, resource string) *wire.Access {
 
 func overwrites(a *wire.Access) bool { return record.Exact(a.Ops) && ModeOf(a) == frontier.Write }
 
+// ReleaseOverwritten is Release for the decided records that a seal overwrites.
+func (c *Table) ReleaseOverwritten(t *attempts.Attempt, seal *wire.Seal) {
+	for _, a := range seal.Records {
+		if h := c.rows.Get(t.Born); a.Decided && overwrites(a) && h.find(&h.Claims, a.Base.Resource, frontier.Read) != nil {
+			c.noteRepair(h, a.Base.Resource)
+			c.Drop(t, a.Base.Resource)
+		}
+	}
+}
+
 // MostCrowded returns, of the decided records that a seal overwrites, the one with the longest queue, and its length.
 // It returns "" if none has a queue.
 func (c *Table) MostCrowded(seal *wire.Seal) (resource string, seals int) {
@@ -51,21 +61,28 @@ func (c *Table) MostCrowded(seal *wire.Seal) (resource string, seals int) {
 	return resource, seals
 }
 
-// AwaitOverwrites returns what a stale seal waits for if it only reads a record that older seals are queued to overwrite.
-// Each of those would make its repair stale again.
-func (c *Table) AwaitOverwrites(t *attempts.Attempt, seal *wire.Seal) (o *Blocker) {
+// AwaitOverwrites returns what a stale seal waits for if it only reads a record that older seals are queued to overwrite, or are being
+// repaired in a chain to. Each of those would make its repair stale again.
+func (c *Table) AwaitOverwrites(t *attempts.Attempt, seal *wire.Seal) *Blocker {
 	for _, a := range seal.Records {
-		queue := c.sealQueues[a.Base.Resource]
-		if queue == nil || !record.Exact(a.Ops) || overwrites(a) {
+		if !record.Exact(a.Ops) || overwrites(a) {
 			continue
 		}
-		queue.DescendLessOrEqual(Waiter{Attempt: t}, func(last Waiter) bool {
-			o = &Blocker{Resource: a.Base.Resource, Holder: last.Attempt, AtGate: true}
-			return false
-		})
-		if o != nil {
-			c.Claim(t, o.Resource, frontier.Read)
-			return o
+		var last *attempts.Attempt
+		if a.Chains {
+			last = c.lastWithTicket(t, a.Base.Resource)
+		}
+		if queue := c.sealQueues[a.Base.Resource]; queue != nil {
+			queue.DescendLessOrEqual(Waiter{Attempt: t}, func(queued Waiter) bool {
+				if last == nil || queued.Attempt.Timestamp > last.Timestamp {
+					last = queued.Attempt
+				}
+				return false
+			})
+		}
+		if last != nil {
+			c.Claim(t, a.Base.Resource, frontier.Read)
+			return &Blocker{Resource: a.Base.Resource, Holder: last, AtGate: true}
 		}
 	}
 	return nil

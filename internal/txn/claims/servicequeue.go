@@ -21,6 +21,16 @@ import (
 // service that is down from collecting every workflow that the cluster can hold.
 const serviceQueueLength = 4
 
+// queued has its attempt's birth, so that a search of a long queue visits no attempt.
+type queued struct {
+	born uint64
+	Waiter
+}
+
+func (a queued) before(b queued) bool {
+	return a.born < b.born || a.born == b.born && a.Before(b.Waiter)
+}
+
 // ServiceQueue returns how many calls wait for room at a service, and how many may.
 func (c *Table) ServiceQueue(service string) (length, limit uint64) {
 	if waiting := c.serviceQueues[service]; waiting != nil {
@@ -45,7 +55,7 @@ func (c *Table) FirstInServiceQueue(service string) *attempts.Attempt {
 func (c *Table) InServiceQueue(service string) iter.Seq[*attempts.Attempt] {
 	return func(yield func(*attempts.Attempt) bool) {
 		if waiting := c.serviceQueues[service]; waiting != nil {
-			waiting.Ascend(func(w Waiter) bool { return yield(w.Attempt) })
+			waiting.Ascend(func(w queued) bool { return yield(w.Attempt) })
 		}
 	}
 }
@@ -70,16 +80,16 @@ func (c *Table) InServiceQueues() (waits int) {
 
 func (c *Table) joinServiceQueue(t *attempts.Attempt, w *wire.Wait) {
 	if c.serviceQueues[w.Resource] == nil {
-		c.serviceQueues[w.Resource] = btree.NewG(16, Waiter.Before)
+		c.serviceQueues[w.Resource] = btree.NewG(16, queued.before)
 		i, _ := slices.BinarySearch(c.queuedServices, w.Resource)
 		c.queuedServices = slices.Insert(c.queuedServices, i, w.Resource)
 	}
-	c.serviceQueues[w.Resource].ReplaceOrInsert(Waiter{t, w})
+	c.serviceQueues[w.Resource].ReplaceOrInsert(queued{t.Born, Waiter{t, w}})
 }
 
 func (c *Table) leaveServiceQueue(t *attempts.Attempt, w *wire.Wait) {
 	waiting := c.serviceQueues[w.Resource]
-	waiting.Delete(Waiter{t, w})
+	waiting.Delete(queued{t.Born, Waiter{t, w}})
 	if waiting.Len() == 0 {
 		delete(c.serviceQueues, w.Resource)
 		i, _ := slices.BinarySearch(c.queuedServices, w.Resource)

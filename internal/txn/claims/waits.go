@@ -55,7 +55,7 @@ type waits struct {
 	forVerdicts      []Waiter         // see ForVerdict
 
 	byCaller       waitSets[string]                 // snapshots' reads that name a holder, by the workflows that wait for them
-	serviceQueues  map[string]*btree.BTreeG[Waiter] // by service
+	serviceQueues  map[string]*btree.BTreeG[queued] // by service
 	queuedServices []string                         // their keys in order, which every command goes through
 	sealQueues     map[string]*btree.BTreeG[Waiter] // by record
 	queued         map[uint64]int                   // by gateway: see Queued
@@ -72,7 +72,7 @@ type waits struct {
 func newWaits() waits {
 	return waits{
 		byHolder: waitSets[uint64]{}, byReconciliation: waitSets[uint64]{}, byResource: waitSets[string]{}, followers: waitSets[string]{},
-		serviceQueues: map[string]*btree.BTreeG[Waiter]{}, sealQueues: map[string]*btree.BTreeG[Waiter]{}, queued: map[uint64]int{},
+		serviceQueues: map[string]*btree.BTreeG[queued]{}, sealQueues: map[string]*btree.BTreeG[Waiter]{}, queued: map[uint64]int{},
 		byCaller: waitSets[string]{},
 	}
 }
@@ -95,7 +95,7 @@ func (s waitSets[K]) update(key K, t *attempts.Attempt, w *wire.Wait, n int) {
 }
 
 // Enqueue makes one of an attempt's Waits wait for a blocker. The wait must have its own copy of its command.
-// If it then names a holder, the caller asks for the Victim of a deadlock.
+// If it then names a holder, the caller looks for a Deadlock.
 func (c *Table) Enqueue(t *attempts.Attempt, w *wire.Wait, o *Blocker) {
 	cluster.Assert(w.Kept, "a command that waits does not borrow from its entry")
 	w.Resource, w.AtGate, w.InServiceQueue = o.Resource, o.AtGate, o.InServiceQueue

@@ -17,7 +17,7 @@ type flat struct {
 	others map[string]*collection // by first segment
 	byName table.Index
 	leaves []*leaf // by their numbers in the index, less 1
-	free   *leaf
+	free   []*leaf
 }
 
 const (
@@ -40,7 +40,7 @@ type leaf struct {
 	hash           table.Hash
 	number         uint32
 	collection     *collection
-	previous, next *leaf // in its collection, or among the free ones
+	previous, next *leaf // in its collection
 	nameRoom       [56]byte
 }
 
@@ -94,12 +94,13 @@ func (f *flat) newLeaf(hash table.Hash, resource string) *leaf {
 	} else if !c.empty() && c.depth != depth {
 		return nil
 	}
-	l := f.free
-	if l == nil {
+	var l *leaf
+	if last := len(f.free) - 1; last >= 0 {
+		l, f.free = f.free[last], f.free[:last]
+	} else {
 		l = &leaf{number: uint32(len(f.leaves) + 1)}
 		f.leaves = append(f.leaves, l)
 	}
-	f.free = l.next
 	room := table.Room(l.nameRoom[:])
 	l.name, l.hash, l.collection, l.previous, l.next = room.String(resource), hash, c, nil, c.first
 	if c.first != nil {
@@ -134,7 +135,7 @@ func (f *flat) unlink(l *leaf) {
 }
 
 func (f *flat) recycle(l *leaf) {
-	l.name, l.next, f.free = "", f.free, l
+	l.name, f.free = "", append(f.free, l)
 	if f.byName.Len() == 0 && len(f.leaves) > keptLeaves {
 		*f = flat{}
 	}
@@ -159,7 +160,7 @@ func (f *flat) moveTo(root *node, c *collection) {
 			return true
 		})
 		f.unlink(l)
-		f.leaves[l.number-1] = &leaf{number: l.number} // since a Handle may need its name
+		f.leaves[l.number-1] = &leaf{number: l.number} // since a Handle must see that it has moved
 		f.recycle(f.leaves[l.number-1])
 	}
 }

@@ -363,7 +363,7 @@ func (m owner) Finished(e *wire.Effect, result *wire.Result) {
 	m.links = wire.Links{OrderingKeys: e.Links.OrderingKeys, Resources: e.Links.Resources, Refusable: e.Links.Refusable, Tally: e.Links.Tally}
 	m.brief = wire.Effect{Id: e.Id, Record: e.Record, Links: &m.links}
 	if e.Links.Admitted {
-		m.brief.Service, m.links.Admitted = e.Service, true
+		m.brief.Service, m.links.Admitted, m.links.RateKey = e.Service, true, e.Links.RateKey
 	}
 	if len(e.Writes) > 0 {
 		m.brief.Writes = someWrite

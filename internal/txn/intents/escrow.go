@@ -120,7 +120,7 @@ func (in *Table) covers(e *escrow, t *attempts.Attempt, newcomer *wire.Access) b
 		if op.Delta < 0 {
 			extreme = &lowest
 		}
-		after, overflowed := record.Apply(*extreme, &wire.Op{Kind: wire.Op_ADD, Field: op.Field, Delta: op.Delta})
+		after, overflowed := record.Apply(*extreme, &wire.Op{Kind: wire.Op_ADD, Field: op.Field, Scale: op.Scale, Delta: op.Delta})
 		if overflowed {
 			return false
 		}
@@ -144,7 +144,7 @@ func (in *Table) mayOverflow(e *escrow, newcomer *wire.Access) bool {
 	}
 	_, value, _ := in.resources.Committed(newcomer.Base.Resource)
 	return e.large > 0 || slices.ContainsFunc(newcomer.Ops, func(op *wire.Op) bool {
-		n, _ := record.Number(value, op.Field)
+		n, _ := record.Operand(value, op)
 		return largeAdd(op) || n > farFromOverflow || n < -farFromOverflow
 	})
 }

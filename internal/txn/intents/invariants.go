@@ -67,7 +67,7 @@ func (in *Table) checkIntent(t *attempts.Attempt) (locks int, _ error) {
 		if u.locks == frontier.LogCall {
 			continue
 		}
-		if !in.locks.Holds(frontier.Claim{Timestamp: t.Age(), Resource: u.resource, Mode: u.locks}) {
+		if held := in.holdingOf(t).locks; locks == len(held) || !in.locks.HoldsBy(held[locks], frontier.Claim{Timestamp: t.Age(), Resource: u.resource, Mode: u.locks}) {
 			return 0, fmt.Errorf("it has no lock on %s", u.resource)
 		}
 		locks++

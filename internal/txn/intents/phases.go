@@ -33,11 +33,17 @@ const (
 	//	A checks a count, and its call is accepted     B, C and D read that row in turn, each before the last has ended
 	//	A's apply never gets the row, to lower `held`
 	lockedRow = "(row)/"
+	// creditedRow is the prefix under which a seal with a minimum waits for a promise whose credit shows before its epoch. Otherwise:
+	//
+	//	A's late credit is made     B spends it, and commits
+	//	A's early writes commit, and A gets the later epoch
+	creditedRow = "(credit)/"
 )
 
 // phases is the indexes of the promises' locks, and of the seals that have waited for them.
 type phases struct {
 	promises          map[uint64]*attempts.Attempt // by birth
+	lateFirst         int                          // how many of those make their late writes first
 	promised, overdue frontier.Table
 	waiting, quick    frontier.Table // the uses of all PhaseRows, and of the quick ones
 	waiters           map[frontier.Timestamp]*attempts.Attempt
@@ -56,6 +62,9 @@ func promiseUses(timestamp frontier.Timestamp, seal *wire.Seal) (uses []frontier
 		}
 		mode := modeOf(a, isPromise(seal))
 		add(mode, a.Base.Resource)
+		if seal.GetDecider().GetLateFirst() && mode == frontier.Add && slices.ContainsFunc(a.Ops, isCredit) {
+			add(frontier.Add, creditedRow+a.Base.Resource)
+		}
 		if mode == frontier.Read && a.Reservation == wire.Reservation_EARLY {
 			add(frontier.Read, lockedRow+a.Base.Resource)
 		} else if mode == frontier.Answers && a.Reservation == wire.Reservation_SHARED {
@@ -86,6 +95,36 @@ func promiseUses(timestamp frontier.Timestamp, seal *wire.Seal) (uses []frontier
 		add(frontier.Read, seal.Decider.TablesRead...)
 		for _, service := range databasesOf(seal.Decider) {
 			add(frontier.Add, wholeDatabase+service)
+		}
+	}
+	return uses
+}
+
+func isCredit(op *wire.Op) bool { return op.Delta > 0 }
+
+// appendSpending adds the uses by which a seal could rely on a credit. They are never locks, since its verdict on them precedes any later promise's.
+// A constraint may be a minimum too.
+func appendSpending(uses []frontier.Claim, timestamp frontier.Timestamp, seal *wire.Seal) []frontier.Claim {
+	for _, a := range seal.Records {
+		if a.Decided && slices.ContainsFunc(a.Ops, func(op *wire.Op) bool { return op.Delta < 0 || op.Min != nil && !op.OnlyExists }) {
+			uses = append(uses, frontier.Claim{Timestamp: timestamp, Resource: creditedRow + a.Base.Resource, Mode: frontier.Read})
+		}
+	}
+	return uses
+}
+
+// appendHeld adds the uses by which a seal that has needed held units waits for their promises, as a recount does. Otherwise:
+//
+//	a take needs held units, and asks again     later promises have taken what came free, so it gets neither a yes nor a no
+//
+// A promise has no such use, since those that had waited would then call one at a time. Nobody waits so for one that is overdue, since a restock would do.
+func (in *Table) appendHeld(uses []frontier.Claim, timestamp frontier.Timestamp, seal *wire.Seal) []frontier.Claim {
+	for _, a := range seal.Records {
+		if !a.MetHeld || isPromise(seal) || !in.queuesForHeldUnits() {
+			continue
+		}
+		if use := (frontier.Claim{Timestamp: timestamp, Resource: a.Base.Resource, Mode: frontier.Write}); blockerIn(&in.overdue, use, frontier.Newest) == 0 {
+			uses = append(uses, use)
 		}
 	}
 	return uses
@@ -127,11 +166,17 @@ func removeAll(locks *frontier.Table, uses []frontier.Claim) {
 
 func (in *Table) lockPromise(t *attempts.Attempt, p *wire.Promise) {
 	in.promises[t.Born] = t
+	if t.Seal().Decider.LateFirst {
+		in.lateFirst++
+	}
 	in.changeLocks(t, p, addAll)
 }
 
 func (in *Table) unlockPromise(t *attempts.Attempt, p *wire.Promise) {
 	delete(in.promises, t.Born)
+	if t.Seal().Decider.LateFirst {
+		in.lateFirst--
+	}
 	in.changeLocks(t, p, removeAll)
 }
 
@@ -149,7 +194,10 @@ func (in *Table) awaitPromises(t *attempts.Attempt, seal *wire.Seal) (o *claims.
 	if len(in.promises)+len(in.waiters) == 0 {
 		return nil
 	}
-	uses := promiseUses(t.Age(), seal)
+	uses := in.appendHeld(promiseUses(t.Age(), seal), t.Age(), seal)
+	if in.lateFirst > 0 {
+		uses = appendSpending(uses, t.Age(), seal)
+	}
 	var blocked []frontier.Claim
 	for _, use := range uses {
 		if holder := blockerIn(&in.overdue, use, frontier.Newest); holder != 0 {

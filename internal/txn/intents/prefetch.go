@@ -1,6 +1,7 @@
 package intents
 
 import (
+	"sluice/internal/gotune/prefetch"
 	"sluice/internal/transport/wire"
 	"sluice/internal/txn/attempts"
 )
@@ -17,9 +18,29 @@ func (in *Table) expect(intents []*attempts.Attempt, verdicts []*wire.Verdict) {
 		}
 	}
 	in.attempts.FetchSeals(intents[:n])
+	in.fetchLocks(intents[:n])
 	in.resources.FetchExpected(nil)
 	in.owner.ExpectCommits(intents[:n])
 }
 
 // expectedRows bounds that for one verdict.
 const expectedRows = 16
+
+func (in *Table) fetchLocks(intents []*attempts.Attempt) {
+	for _, t := range intents {
+		in.rows.Prefetch(t.Born)
+		prefetch.Of(in.trips, in.holdingOf(t))
+	}
+	in.trips.Start()
+	for _, t := range intents {
+		in.rows.PrefetchRow(t.Born)
+		in.locks.PrefetchHeld(in.trips, in.holdingOf(t).locks)
+	}
+	in.trips.Start()
+	for _, t := range intents {
+		in.locks.PrefetchIndexed(in.trips, in.holdingOf(t).locks)
+	}
+}
+
+// ExpectNew starts to load the memory for the locks of some new intents. About half need none.
+func (in *Table) ExpectNew(locks int) { in.locks.PrefetchNew(in.trips, locks/2) }

@@ -19,7 +19,8 @@ import (
 //	PROMISING   the lane judges the late steps, and reserves what those need
 //	PREPARING   a relay makes the early steps in prepared transactions, if there are any (I53)
 //	CALLING     the call is in the outbox. Only its answer, or an operator, ends this stage
-//	APPLYING    after a yes, the prepared transactions commit, and the lane makes the late steps. This verdict gives the epoch
+//	APPLYING    after a yes, the prepared transactions commit, and the lane makes the late steps. This verdict gives the epoch.
+//	            With late_first that takes two passes, and the late steps have the first
 //	REMAKING    a prepared transaction was found to be gone, so it is made again
 //	RELEASING   after a no, a revocation or a failure to prepare, the lane only ends all that
 //
@@ -77,11 +78,14 @@ func passOf(intent *wire.PendingIntent, seal *wire.Seal) *wire.Pass {
 		return nil
 	}
 	pass := &wire.Pass{Kind: wire.Pass_RELEASE, Promise: p.Id, Guarded: p.Guarded, Prepares: seal.GetDecider().GetPrepares()}
+	pass.LateFirst, pass.LateMade = seal.GetDecider().GetLateFirst(), p.LateMade
 	switch p.Stage {
 	case wire.Promise_PROMISING, wire.Promise_PREPARING:
 		pass.Kind = wire.Pass_PROMISE
 	case wire.Promise_APPLYING, wire.Promise_REMAKING:
 		pass.Kind = wire.Pass_APPLY
+	default:
+		pass.Commits = pass.Prepares && p.Verdict != nil && p.Verdict.Kind == wire.Verdict_ACCEPTED
 	}
 	return pass
 }
@@ -110,7 +114,13 @@ func (in *Table) Advance(t *attempts.Attempt, v *wire.Verdict, result []byte) (_
 		in.noteAnswer(t.Seal())
 	}
 
-	next, final := transition(p, v, intent.Revoked != nil, stopped)
+	if p.Stage == wire.Promise_APPLYING && t.Seal().Decider.LateFirst && !p.LateMade && v.Kind == wire.Verdict_ACCEPTED {
+		if p.LateMade = true; !in.rejoin(t) {
+			in.awaitReturn(t)
+		}
+		return nil, nil, false
+	}
+	next, final := transition(p, v, intent.Revoked != nil, stopped, t.Seal().Decider.Prepares)
 	if next == wire.Promise_CALLING && p.Stage == wire.Promise_PROMISING && t.Seal().Decider.Prepares {
 		next = wire.Promise_PREPARING
 	}
@@ -152,7 +162,11 @@ func (in *Table) Advance(t *attempts.Attempt, v *wire.Verdict, result []byte) (_
 
 // transition returns a promise's next stage, or else the verdict with which it ends. Before a release it notes that verdict in p.
 // stopped says that v is an operator's word on a pass in a stopped lane.
-func transition(p *wire.Promise, v *wire.Verdict, revoked, stopped bool) (next wire.Promise_Stage, final *wire.Verdict) {
+//
+// No operator's "done" ends a promise that has early steps. Its release does, once none of its writes is still prepared. Otherwise:
+//
+//	an operator makes the writes that one database lacks, and says done     the prepared writes in another are rolled back
+func transition(p *wire.Promise, v *wire.Verdict, revoked, stopped, prepares bool) (next wire.Promise_Stage, final *wire.Verdict) {
 	release := func(then *wire.Verdict) (wire.Promise_Stage, *wire.Verdict) {
 		p.Verdict = wire.Copy(then)
 		return wire.Promise_RELEASING, nil
@@ -189,6 +203,8 @@ func transition(p *wire.Promise, v *wire.Verdict, revoked, stopped bool) (next w
 		return release(v)
 	case wire.Promise_APPLYING:
 		switch {
+		case yes && stopped && prepares:
+			return release(v)
 		case yes:
 			return 0, v
 		case v.Readiness == wire.Readiness_GONE:
@@ -201,7 +217,7 @@ func transition(p *wire.Promise, v *wire.Verdict, revoked, stopped bool) (next w
 		return wire.Promise_BROKEN, nil
 	case wire.Promise_RELEASING:
 		switch {
-		case yes:
+		case yes && !(stopped && prepares && p.Verdict.Kind == wire.Verdict_ACCEPTED):
 			return 0, p.Verdict
 		case again, stopped, v.Kind == wire.Verdict_STALE:
 			return wire.Promise_RELEASING, nil
@@ -214,23 +230,26 @@ func transition(p *wire.Promise, v *wire.Verdict, revoked, stopped bool) (next w
 		return wire.Promise_APPLYING, nil
 	case wasApplying:
 		return release(v)
-	case again:
+	case again, yes && prepares && p.Verdict.Kind == wire.Verdict_ACCEPTED:
 		return wire.Promise_RELEASING, nil
 	}
 	return 0, p.Verdict
 }
 
-const earlyWritesMayStand = "its prepared transactions commit first, and no word of yours takes those back"
+const earlyWritesMayStand = "those of its early writes that have committed stay, whatever you say, and you must end any that are still prepared before you say done"
+
+const lateWritesStand = "; its late writes have been made, and stay whatever you say"
 
 func whyBroken(seal *wire.Seal, p *wire.Promise, v *wire.Verdict) string {
 	reason := cmp.Or(v.Reason, "the configuration of its records has changed")
 	if p.Verdict != nil {
 		return fmt.Sprintf("the rows that were reserved for it cannot be released: %s. Remove the cause, and retry", reason)
 	}
-	if p.Stage == wire.Promise_APPLYING && seal.Decider.Prepares {
-		reason += ". Only its late writes may be missing: " + earlyWritesMayStand
-	} else if p.Stage == wire.Promise_REMAKING && len(seal.Decider.Databases) > 1 {
-		reason += ". Its other databases may have theirs: " + earlyWritesMayStand
+	if p.LateMade {
+		reason += lateWritesStand
+	}
+	if seal.Decider.Prepares {
+		reason += "; " + earlyWritesMayStand
 	}
 	return fmt.Sprintf("service %s has accepted its call, but the promised writes cannot be made: %s. Remove the cause and retry, "+
 		"or make the writes yourself and say done, or cancel the call yourself and give up", DecidingCall(seal).Service, reason)
@@ -243,7 +262,7 @@ func (in *Table) mayReturn(l *lane, t *attempts.Attempt) bool {
 			return false
 		}
 	}
-	if late, _ := in.lateIntent(t.Seal().Decider); late != nil {
+	if late, _ := in.lateIntent(t.Seal().Decider); late != nil || in.wouldSpread(l, databasesOf(t.Seal().Decider)) {
 		return false
 	}
 	return l.bytes < laneBytes && l.aside == 0 && in.rows.Get(t.Born).Promise.DueUs <= in.log.ClockUs
@@ -286,10 +305,18 @@ func (in *Table) returnToLanes() {
 
 // tendPromises marks those that have become overdue, and goes on with all that waits for time to pass.
 func (in *Table) tendPromises() {
+	var overdue []*attempts.Attempt
 	for born, t := range in.promises {
 		if us := in.rows.Get(born).Promise.OverdueUs; us != 0 && us <= in.log.ClockUs {
 			in.rows.Edit(born).Promise.OverdueUs = 0
 			addAll(&in.overdue, promiseUses(t.Age(), t.Seal()))
+			overdue = append(overdue, t)
+		}
+	}
+	if in.queuesForHeldUnits() {
+		slices.SortFunc(overdue, attempts.ByBirth)
+		for _, t := range overdue {
+			in.claims.WakeWaitersFor(t) // see appendHeld
 		}
 	}
 	in.tendPhases()
@@ -318,12 +345,18 @@ func (in *Table) ExplainParked(e *wire.Effect) {
 	if t == nil {
 		return
 	}
-	switch in.rows.Get(t.Born).Promise.Stage {
+	switch p := in.rows.Get(t.Born).Promise; p.Stage {
 	case wire.Promise_CALLING:
 		e.Parked.Reason += fmt.Sprintf("; its rows in %s stay reserved until you say done, which makes its writes, or give up, which releases them",
 			strings.Join(databasesOf(t.Seal().Decider), " and "))
 	case wire.Promise_APPLYING:
 		e.Parked.Reason += fmt.Sprintf("; service %s has accepted its call, so cancel that yourself if you give up", DecidingCall(t.Seal()).Service)
+		if p.LateMade {
+			e.Parked.Reason += lateWritesStand
+		} else if t.Seal().Decider.LateFirst {
+			e.Parked.Reason += "; done speaks only of its late writes, since Sluice then commits the prepared ones"
+			return
+		}
 		if t.Seal().Decider.Prepares {
 			e.Parked.Reason += "; " + earlyWritesMayStand
 		}

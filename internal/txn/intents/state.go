@@ -47,19 +47,23 @@ func (in *Table) Pace(service string) (waitUs, turnUs int64) {
 	if l == nil {
 		return 0, 0
 	}
-	length, _ := in.claims.ServiceQueue(laneQueue + service)
+	return in.countWaiting(l) * l.TurnUs, l.TurnUs
+}
+
+func (in *Table) countWaiting(l *lane) int64 {
+	length, _ := in.claims.ServiceQueue(laneQueue + l.Service)
 	seals := int64(length)
 	// Behind a slow lane, most seals wait for each other's records. Behind a quick one, a crowded record must hold up nobody else.
-	if in.FilledWithin(service, 2*windowUs) {
+	if in.FilledWithin(l.Service, 2*windowUs) {
 		seals += l.SealsAtGate
 	}
-	return seals * l.TurnUs, l.TurnUs
+	return seals
 }
 
 // FilledWithin reports whether a lane has lately had no room.
 func (in *Table) FilledWithin(service string, us int64) bool {
 	l := in.lanes.Get(service)
-	return l != nil && (l.FilledUs != 0 && in.log.ClockUs-l.FilledUs <= us || !l.hasRoom())
+	return l != nil && (l.FilledUs != 0 && in.log.ClockUs-l.FilledUs <= us || !in.hasRoom(l))
 }
 
 // CountSealsAtGate looks at every wait, so it is done only once a second.

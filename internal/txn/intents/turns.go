@@ -39,7 +39,7 @@ func databasesOf(decider *wire.Decider) []string {
 // If several databases could coordinate it, this chooses one, and names it in decider.
 //
 // It prefers the lane that others have needed last, since a change of turn costs a round of consensus.
-func (in *Table) AwaitLanes(decider *wire.Decider) (queue *claims.Blocker, reason *api.Error) {
+func (in *Table) AwaitLanes(t *attempts.Attempt, decider *wire.Decider) (queue *claims.Blocker, reason *api.Error) {
 	for _, service := range databasesOf(decider) {
 		if l := in.lanes.Get(service); l != nil && l.Stopped {
 			return nil, in.Refusal(service)
@@ -48,27 +48,29 @@ func (in *Table) AwaitLanes(decider *wire.Decider) (queue *claims.Blocker, reaso
 	if len(decider.Coordinators) < 2 {
 		l := in.lane(decider.Service)
 		l.NeededUs = in.log.ClockUs
-		return in.joinQueue(l, decider), nil
+		return in.joinQueue(l, decider, t), nil
 	}
 	var lanes []*lane
 	for _, service := range decider.Coordinators {
 		lanes = append(lanes, in.lane(service))
 	}
 	slices.SortStableFunc(lanes, func(a, b *lane) int { return cmp.Compare(b.NeededUs, a.NeededUs) })
-	l := lanes[max(0, slices.IndexFunc(lanes, func(l *lane) bool { return in.queueFor(l, decider.Databases) == "" }))]
+	l := lanes[max(0, slices.IndexFunc(lanes, func(l *lane) bool { return in.queueFor(l, decider.Databases, t) == "" }))]
 	decider.Service = l.Service
-	return in.joinQueue(l, decider), nil
+	return in.joinQueue(l, decider, t), nil
 }
 
 // queueFor names the queue for a seal that a lane cannot take now, or returns "".
-func (in *Table) queueFor(l *lane, databases []string) string {
+func (in *Table) queueFor(l *lane, databases []string, t *attempts.Attempt) string {
 	for _, p := range l.Awaited {
 		if slices.Contains(databases, p.Service) {
 			return participantQueue + p.Service + ofLane + l.Service
 		}
 	}
 	switch {
-	case !l.hasRoom():
+	case in.wouldSpread(l, databases):
+		return ailingQueue + l.Service
+	case !in.hasRoom(l) && !in.hasRoomAhead(l, t):
 		return laneQueue + l.Service
 	case !in.hasTurn(l, databases):
 		return turnQueue + l.Service
@@ -76,8 +78,8 @@ func (in *Table) queueFor(l *lane, databases []string) string {
 	return ""
 }
 
-func (in *Table) joinQueue(l *lane, decider *wire.Decider) *claims.Blocker {
-	queue := in.queueFor(l, databasesOf(decider))
+func (in *Table) joinQueue(l *lane, decider *wire.Decider, t *attempts.Attempt) *claims.Blocker {
+	queue := in.queueFor(l, databasesOf(decider), t)
 	if queue == "" {
 		return nil
 	}
@@ -114,7 +116,11 @@ func (in *Table) QueueMoves(queue string) (moves, isLane bool) {
 	}
 	if service, ok := strings.CutPrefix(queue, laneQueue); ok {
 		l := in.lanes.Get(service)
-		return l.Stopped || l.hasRoom(), true
+		return l.Stopped || in.hasRoom(l), true
+	}
+	if service, ok := strings.CutPrefix(queue, ailingQueue); ok {
+		l := in.lanes.Get(service)
+		return l.Stopped || !in.isAiling(l), true
 	}
 	if service, ok := strings.CutPrefix(queue, turnQueue); ok {
 		l := in.lanes.Get(service)

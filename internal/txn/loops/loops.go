@@ -43,8 +43,9 @@ const (
 	// MaxUnclaimedRepairs is how often an attempt is repaired before it claims its answers. Room that appears on a sold-out
 	// record is gone a moment later, so two repairs take a slow workflow from no to yes and back without delaying anybody.
 	MaxUnclaimedRepairs = 2
-	// MaxChainedRepairs is how often an attempt may have been repaired, and still get a pending value. It then waits for committed ones.
-	MaxChainedRepairs = 8
+	// MaxChainMisses is how often a database may have found an attempt's place in a chain wrong, and MaxChainedRepairs how often
+	// it may have been repaired at all, for it still to get a pending value. It then waits for committed ones.
+	MaxChainMisses, MaxChainedRepairs = 8, 32
 	// MaxSpoiledYeses is how often an attempt's effects may change after a yes before it aborts. They may quote a record that is
 	// written while the person reads, or a refusal that has a new request id each time. Such a workflow could never commit.
 	MaxSpoiledYeses = 4

@@ -66,7 +66,9 @@ func (t *Tail) Append(c *wire.Confirmed) {
 		}
 	}
 	t.bytes += framed
-	t.Trim()
+	if p.Count == 1 || t.trimsAtEachEntry() { // a lagging standby keeps hundreds of pages, and Trim visits them all
+		t.Trim()
+	}
 }
 
 func (t *Tail) noteStatement(r *wire.Reach) {

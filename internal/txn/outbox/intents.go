@@ -1,7 +1,9 @@
 package outbox
 
 import (
+	"iter"
 	"slices"
+	"strings"
 
 	"sluice/internal/transport/wire"
 )
@@ -19,6 +21,26 @@ func (o *Outbox) RelayAfter(gateway uint64) uint64 {
 	}
 	i, _ := slices.BinarySearch(o.staying, gateway+1)
 	return o.staying[i%len(o.staying)]
+}
+
+// NoteTrips keeps a relay's latest round trips.
+func (o *Outbox) NoteTrips(gateway uint64, trips *wire.Trips) {
+	kept := &wire.Trips{}
+	for _, trip := range trips.Trips {
+		kept.Trips = append(kept.Trips, &wire.Trip{Database: strings.Clone(trip.Database), MeanUs: trip.MeanUs})
+	}
+	o.relays.Edit(gateway).Trips = kept
+}
+
+// Trips yields the latest round trips of each relay that stays.
+func (o *Outbox) Trips() iter.Seq2[uint64, *wire.Trips] {
+	return func(yield func(uint64, *wire.Trips) bool) {
+		for _, gateway := range o.staying {
+			if !yield(gateway, o.relays.Get(gateway).Trips) {
+				return
+			}
+		}
+	}
 }
 
 // IsUnsent reports whether an effect waits for its turn, and no request for it can have reached its service.

@@ -110,8 +110,9 @@ type service struct {
 // It is wiped at the end of the entry in which it leaves the outbox, and so are its lists.
 type effect struct {
 	wire.Effect
-	links wire.Links
-	room  wire.EffectRoom
+	links    wire.Links
+	room     wire.EffectRoom
+	follower [1]uint64 // room for the first
 }
 
 func (e *effect) message() *wire.Effect {
@@ -176,16 +177,19 @@ func (o *Outbox) follow(e *wire.Effect, id uint64) *wire.Effect {
 	if id == 0 || id == e.Id {
 		return nil
 	}
-	first := o.edit(id)
+	first := o.effects.Edit(id)
 	if first == nil {
 		return nil
+	}
+	if first.Links.Followers == nil {
+		first.Links.Followers = first.follower[:0]
 	}
 	if followers := first.Links.Followers; len(followers) == 0 || followers[len(followers)-1] != e.Id {
 		first.Links.Followers = append(followers, e.Id)
 		e.Links.Blockers++
 	}
 	e.Links.Stalled = e.Links.Stalled || first.Links.Stalled && e.Undo
-	return first
+	return &first.Effect
 }
 
 // finishJob removes the effects of head's job, and lets their followers go.

@@ -5,6 +5,7 @@ import (
 
 	"sluice/internal/gotune/prefetch"
 	"sluice/internal/transport/wire"
+	"sluice/internal/txn/table"
 )
 
 // ExpectReport starts to load an effect and its job. It changes nothing.
@@ -38,8 +39,31 @@ func (o *Outbox) FetchRelated(effects []*wire.Effect) []*wire.Effect {
 		}
 		if e.Links.Successor != 0 {
 			o.effects.PrefetchRow(e.Links.Successor)
+			o.jobs.Prefetch(e.Links.Successor)
 		}
 	}
 	o.expected = o.expected[:0]
 	return effects
+}
+
+// FetchSuccessors follows FetchRelated, and takes its list.
+func (o *Outbox) FetchSuccessors(effects []*wire.Effect) {
+	for _, e := range effects {
+		if e.Links.Successor == 0 {
+			continue
+		}
+		if next := o.effects.InMemory(e.Links.Successor); next != nil {
+			next.PrefetchParts(o.trips)
+		}
+	}
+}
+
+// ExpectNew starts to load the memory for so many new effects, with ids from one up to another.
+func (o *Outbox) ExpectNew(effects int, from, to uint64) {
+	o.effects.PrefetchNew(effects)
+	o.jobs.PrefetchNew(effects)
+	for id := from; id < to; id += table.KeysTogether {
+		o.effects.Prefetch(id)
+		o.jobs.Prefetch(id)
+	}
 }

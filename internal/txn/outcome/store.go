@@ -128,6 +128,9 @@ func (r *Recent) KeepRetryState(workflow string, retryState *wire.RetryState) {
 
 // Get implements Source.
 func (r *Recent) Get(key string) *wire.OutcomeRow {
+	if r.pages.Empty() {
+		return nil
+	}
 	encoded := r.pages.Get(table.HashName(key), key)
 	if encoded == nil {
 		return nil

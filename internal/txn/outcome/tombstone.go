@@ -58,6 +58,9 @@ func (s *Store) hasTombstone(workflow string) bool {
 // Ended is the function of that name, for a source that also has tombstones.
 // Those do not hold for a signal, which runs nothing.
 func (s *Store) Ended(id *wire.Attempt) *wire.Reply {
+	if s.rows.Lacks(id.Workflow) {
+		return nil
+	}
 	if ended := Ended(s, id); ended != nil || id.ForSignal || !s.hasTombstone(id.Workflow) {
 		return ended
 	}

@@ -8,7 +8,7 @@
 // So its id gets a place in the queue's **overflow**. The contract:
 //
 //   - A place waits, and then is called. The caller starts no attempt of an id that waits, and undoes no workflow twice for a queue that moves.
-//   - Places are called in the order in which they were given, at the pace of their queue (pace.go).
+//   - Places are called in the order in which they were given, at the pace of their queue (pace.go). One that needs no turn takes none.
 //   - A place outlasts its attempts. It ends with Leave, or when its workflow has been absent for a minute.
 package overflow
 
@@ -38,6 +38,8 @@ type Owner interface {
 	PaceOf(queue string) Pace
 	// Present reports whether a workflow has an open attempt, or is a submission.
 	Present(workflow string) bool
+	// NeedsNoTurn reports whether something else paces a workflow, so that a queue which moves can call it at once.
+	NeedsNoTurn(queue, workflow string) bool
 	// Called has a workflow go on, if it is present.
 	Called(workflow string)
 }

@@ -20,6 +20,7 @@ type queue struct {
 
 func (q *queue) PaceOf(string) Pace           { return q.pace }
 func (q *queue) Present(workflow string) bool { return !q.gone[workflow] }
+func (q *queue) NeedsNoTurn(_, _ string) bool { return false }
 func (q *queue) Called(workflow string)       { q.called = append(q.called, workflow) }
 
 // overflowing returns a queue that has refused the workflows 0, 1 and so on.
@@ -98,5 +99,33 @@ func TestAWorkflowThatIsTurnedAwayAgainKeepsItsPlace(t *testing.T) {
 	q.pass(3 * time.Second)
 	if want := []string{"0", "0", "1", "2"}; !slices.Equal(q.called, want) {
 		t.Errorf("it called %v, and not %v", q.called, want)
+	}
+}
+
+func TestAnObstaclesBacklogTakesOnlyWhatTheClusterHasToSpare(t *testing.T) {
+	q := overflowing(30_000, Pace{Unseen: true, Starts: 2000})
+	callsInASecond := func(after time.Duration) int {
+		q.pass(after)
+		before := len(q.called)
+		q.pass(time.Second)
+		return len(q.called) - before
+	}
+	if n := callsInASecond(15 * time.Second); n != 400 {
+		t.Errorf("beside a queue it called %d a second, and not a fifth of the starts", n)
+	}
+	q.pace.HasRoom = true
+	if n := callsInASecond(10 * time.Second); n < 750 || n > 900 {
+		t.Errorf("after 10 s with no queue it called %d a second", n)
+	}
+	q.pace.HasRoom = false
+	if n := callsInASecond(3 * time.Second); n != 400 {
+		t.Errorf("3 s after a queue has formed it called %d a second", n)
+	}
+}
+
+func TestAnObstaclesBacklogDrainsOnAHostThatAlwaysHasAQueue(t *testing.T) {
+	q := overflowing(100_000, Pace{Unseen: true})
+	if q.pass(125 * time.Second); len(q.called) < 90_000 {
+		t.Errorf("it has called %d in two minutes", len(q.called))
 	}
 }

@@ -19,6 +19,14 @@ const expectedBackUs = 8_000_000
 // An unseen queue calls one place in firstUnseenUs, and twice as many after each unseenDoublesUs in which it has turned nobody away.
 const firstUnseenUs, unseenDoublesUs = 2_000_000, 700_000
 
+// An outage leaves a backlog, which must not make the workflows that never met it wait. So an unseen queue calls no more than the cluster
+// has to spare. That is always leastSpare a second, or one in leastSpareShare of all starts. In each second with no queue it grows by
+// one in spareSteps of those, and in each with one it falls by two thirds.
+const leastSpare, leastSpareShare, spareSteps = 100, 5, 50
+
+// A noisy host always seems to have a queue. So the least also rises with time, such that two thirds of any backlog are called within drainSeconds, and nine tenths in half as long again.
+const drainSeconds = 80
+
 // Pace is how a queue is moving.
 type Pace struct {
 	Halted bool  // it takes nobody
@@ -27,6 +35,10 @@ type Pace struct {
 	TurnUs int64 // how long it takes for each, or 0 if that is not known
 	Closed bool  // newcomers wait for a call too, so only calls can keep it busy
 	Unseen bool  // nothing is known of it but NoteBusy
+
+	// For an unseen queue: how many workflows start in a second, and whether the cluster could take more.
+	Starts  int64
+	HasRoom bool
 }
 
 // SoonestUs estimates how long a workflow must wait for its call, if its queue gets no newcomers. It is 0 while that is halted.
@@ -83,15 +95,38 @@ func (o *Table) call(q *wire.OverflowRow, pace Pace) {
 		q.BusyUs = nowUs
 	}
 	everyUs := callEveryUs(pace, nowUs-q.BusyUs, o.log.Settings.QueueUs)
+	if pace.Unseen {
+		q.Spare = nextSpare(q.Spare, pace, everyUs*q.Spare < 1_000_000, nowUs-o.log.SweptUs)
+		if waiting := o.waiting[q.Queue]; waiting != nil {
+			q.Spare = max(q.Spare, 2*int64(waiting.Len())*min((nowUs-q.BusyUs)/1_000_000, 10*drainSeconds)/(drainSeconds*drainSeconds))
+		}
+		everyUs = max(everyUs, 1_000_000/q.Spare)
+	}
 	q.CalledUs = max(q.CalledUs, o.log.SweptUs-everyUs) // the time that passed at a slower pace is not made up for
-	for calls := 0; calls < maxSweptPlaces && o.waiting[q.Queue] != nil && q.CalledUs+everyUs <= nowUs; calls++ {
+	for calls := 0; calls < maxSweptPlaces && o.waiting[q.Queue] != nil; calls++ {
 		p, _ := o.waiting[q.Queue].Min()
-		if nowUs-p.SeenUs < expectedBackUs || o.owner.Present(p.Workflow) {
+		switch {
+		case o.owner.NeedsNoTurn(q.Queue, p.Workflow):
+		case q.CalledUs+everyUs > nowUs:
+			return
+		case nowUs-p.SeenUs < expectedBackUs || o.owner.Present(p.Workflow):
 			q.CalledUs += everyUs
 		}
 		o.see(p, "", nowUs)
 		o.owner.Called(p.Workflow)
 	}
+}
+
+func nextSpare(spare int64, pace Pace, isUsed bool, elapsedUs int64) int64 {
+	switch elapsedUs = min(elapsedUs, 1_000_000); {
+	case !isUsed:
+		spare = 0
+	case pace.HasRoom:
+		spare += max(pace.Starts/spareSteps, leastSpare/5) * elapsedUs / 1_000_000
+	default:
+		spare -= spare * elapsedUs / 1_000_000
+	}
+	return max(spare, leastSpare, pace.Starts/leastSpareShare)
 }
 
 // callEveryUs is the time between two calls, for a queue in which nobody has waited for idleUs.

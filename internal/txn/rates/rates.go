@@ -46,8 +46,8 @@ func nameOf(service string, key uint64) string {
 	return service + "/" + strconv.FormatUint(key, 36)
 }
 
-// countsAs returns the key whose rate applies to a key: see MaxKeys.
-func (t *Table) countsAs(service string, key uint64) uint64 {
+// CountsAs returns the key whose rate applies to a key: see MaxKeys.
+func (t *Table) CountsAs(service string, key uint64) uint64 {
 	if t.rows.Get(nameOf(service, key)) == nil && t.keys[service] >= MaxKeys {
 		return 0
 	}
@@ -55,7 +55,7 @@ func (t *Table) countsAs(service string, key uint64) uint64 {
 }
 
 func (t *Table) edit(service string, key uint64) *wire.RateRow {
-	key = t.countsAs(service, key)
+	key = t.CountsAs(service, key)
 	row := t.rows.Edit(nameOf(service, key))
 	if row == nil {
 		row = t.rows.Insert(nameOf(service, key))
@@ -176,7 +176,7 @@ func (t *Table) ExpectCall(service string, key uint64, perSecond float64, nowUs 
 
 // BusyKey reports whether a reversible call is waiting for one of a key's permits. It also returns the key whose rate that is.
 func (t *Table) BusyKey(service string, key uint64, nowUs int64) (uint64, bool) {
-	key = t.countsAs(service, key)
+	key = t.CountsAs(service, key)
 	return key, t.rows.Get(nameOf(service, key)).GetLastCallUs() > nowUs+burstUs
 }
 
@@ -199,7 +199,7 @@ func (t *Table) Sweep(nowUs int64) {
 
 // IntervalUs returns the time between two permits for one key of a service, or 0 if that has no rate.
 func (t *Table) IntervalUs(service string, key uint64, configured float64) int64 {
-	if l := (limit{RateRow: t.rows.Get(nameOf(service, t.countsAs(service, key)))}); l.RateRow != nil && l.learned() {
+	if l := (limit{RateRow: t.rows.Get(nameOf(service, t.CountsAs(service, key)))}); l.RateRow != nil && l.learned() {
 		return l.intervalUs()
 	}
 	if configured == 0 {

@@ -30,7 +30,7 @@ const (
 func isUsual(ops []*wire.Op) bool {
 	within := func(n, limit int64) bool { return -limit <= n && n <= limit }
 	return len(ops) <= 1<<16 && !slices.ContainsFunc(ops, func(op *wire.Op) bool {
-		return op.Kind != wire.Op_CHECK && op.Kind != wire.Op_ADD || !isPlain(op.Field) || op.Refused && (op.Min == nil) == (op.Max == nil) ||
+		return op.Kind != wire.Op_CHECK && op.Kind != wire.Op_ADD || !isPlain(op.Field) || op.Scale > 0 || op.Refused && (op.Min == nil) == (op.Max == nil) ||
 			!within(op.Delta, marginDelta) || !within(op.GetMin(), marginNumber) || !within(op.GetMax(), marginNumber)
 	})
 }

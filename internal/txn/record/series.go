@@ -6,8 +6,6 @@ import (
 	"sort"
 	"strings"
 
-	"github.com/tidwall/sjson"
-
 	"sluice/internal/transport/wire"
 )
 
@@ -15,7 +13,7 @@ import (
 // The changes lie side by side, and JSON is parsed and written once for each row of adds to one field. Its zero value is empty.
 type Series struct {
 	changes []change
-	fields  []string
+	fields  []field
 
 	// While all the changes are small adds to the first field, and its number is far from their bounds, a replay is one sum.
 	others      int
@@ -30,6 +28,11 @@ type Place struct {
 }
 
 func (a Place) before(b Place) bool { return a.Rank < b.Rank || a.Rank == b.Rank && a.Age < b.Age }
+
+type field struct {
+	name  string
+	scale uint32
+}
 
 type change struct {
 	place           Place
@@ -63,7 +66,7 @@ func (s *Series) Add(place Place, ops []*wire.Op) {
 		case wire.Op_GET, wire.Op_CHECK:
 			continue
 		case wire.Op_ADD:
-			c.field = s.numberOf(op.Field)
+			c.field = s.numberOf(op)
 		}
 		if op.Min != nil {
 			c.min = *op.Min
@@ -94,11 +97,11 @@ func (s *Series) count(c change, n int) {
 }
 
 // numberOf returns -1 for a field whose name means more in a path, and once there are many.
-func (s *Series) numberOf(field string) int {
+func (s *Series) numberOf(op *wire.Op) int {
 	const mostFields = 16
-	i := slices.Index(s.fields, field)
-	if i < 0 && len(s.fields) < mostFields && hasPlainNames(field) {
-		i, s.fields = len(s.fields), append(s.fields, strings.Clone(field))
+	i := slices.Index(s.fields, field{op.Field, op.Scale})
+	if i < 0 && len(s.fields) < mostFields && hasPlainNames(op.Field) {
+		i, s.fields = len(s.fields), append(s.fields, field{strings.Clone(op.Field), op.Scale})
 	}
 	return i
 }
@@ -125,9 +128,10 @@ func (s *Series) Remove(place Place) {
 // Replay returns a value after all the changes.
 func (s *Series) Replay(value []byte) []byte {
 	if !s.Empty() && s.others == 0 {
-		n, ok := Number(value, s.fields[0])
+		sum := &wire.Op{Field: s.fields[0].name, Scale: s.fields[0].scale, Delta: s.down + s.up}
+		n, ok := Operand(value, sum)
 		if ok && -marginNumber <= n && n <= marginNumber && s.least <= n+s.down && n+s.up <= s.most {
-			after, _ := add(value, &wire.Op{Field: s.fields[0], Delta: s.down + s.up})
+			after, _ := add(value, sum)
 			return after
 		}
 	}
@@ -137,7 +141,7 @@ func (s *Series) Replay(value []byte) []byte {
 		after, refused := Apply(value, first.op)
 		n, isNumber := int64(0), false
 		if first.field >= 0 {
-			n, isNumber = Number(after, first.op.Field)
+			n, isNumber = Operand(after, first.op)
 		}
 		value = after
 		if !isNumber || refused && !isPlain(first.op.Field) { // since its path may be one that cannot be set
@@ -151,16 +155,8 @@ func (s *Series) Replay(value []byte) []byte {
 			}
 		}
 		if changed {
-			value = withNumber(value, first.op.Field, n)
+			value, _ = withOperand(value, first.op, n) // its field has plain names
 		}
 	}
-	return value
-}
-
-func withNumber(value []byte, field string, n int64) []byte {
-	if field == "" {
-		return Integer(n)
-	}
-	value, _ = sjson.SetRawBytes(value, field, Integer(n))
 	return value
 }

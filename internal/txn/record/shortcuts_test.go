@@ -84,7 +84,7 @@ func TestAMarginCoversWhatAReplayDoes(t *testing.T) {
 				runs[i] = append(runs[i], op)
 			}
 			runs[i] = Answers(value, runs[i])
-			usual = usual && isUsual(runs[i]) && !slices.ContainsFunc(runs[i], func(op *wire.Op) bool { return op.Field == "" || !HasNumber(value, op.Field) })
+			usual = usual && isUsual(runs[i]) && !slices.ContainsFunc(runs[i], func(op *wire.Op) bool { return op.Field == "" || !HasNumber(value, op) })
 		}
 		var margin Margin
 		for _, ops := range runs[1:] {

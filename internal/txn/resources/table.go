@@ -37,7 +37,7 @@ type Table struct {
 	bases    wire.Arena[wire.Base]
 	writes   wire.Arena[wire.Write]
 	encoded  []byte
-	name     table.Joiner
+	hint     []byte // starts with hints
 	expected []table.Hash
 	trips    *prefetch.Queue
 }
@@ -60,7 +60,7 @@ func Load(set *table.Set, log *cluster.State, owner Owner, store *embedded.Store
 	t := &Table{
 		log: log, owner: owner, store: store, all: table.LoadSingle[wire.ResourcesRow](set, 'w'),
 		rows: table.LoadSlab[Row](set, 'r'), cache: table.LoadPages(set, 's'), watched: map[string]bool{},
-		narrowed: table.Resident[uint64, wire.NarrowedRow](set, 'Z'), trips: &set.Trips,
+		narrowed: table.Resident[uint64, wire.NarrowedRow](set, 'Z'), trips: &set.Trips, hint: []byte(hints),
 	}
 	for _, root := range t.all.Row.Watched {
 		t.watched[root] = true

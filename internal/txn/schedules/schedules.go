@@ -25,6 +25,9 @@ func Load(set *table.Set, log *cluster.State) *Table {
 }
 
 // TakeSettings must be called when those change. A schedule whose times are the same keeps its next tick.
+// Any other has its first tick after this moment, however late a gateway sets that. Otherwise:
+//
+//	a schedule is added, and a backup is taken at once     a week later that is restored, and no tick of the week is parked
 func (s *Table) TakeSettings() {
 	configured := map[string]bool{}
 	for _, schedule := range s.log.Settings.Schedules {
@@ -36,6 +39,9 @@ func (s *Table) TakeSettings() {
 		}
 		if row.Times != times {
 			row.Name, row.Times, row.Revision, row.NextMs = name, times, s.log.Next(), 0
+			if s.ticksFromItsStart() {
+				row.SinceMs = s.log.TimeOfDayMs()
+			}
 		}
 	}
 	for _, row := range slices.Collect(s.rows.All()) {
@@ -53,14 +59,16 @@ func (s *Table) Due() *wire.DueSchedules {
 	due := &wire.DueSchedules{Now: now, HealthySinceMs: s.log.HealthySinceMs}
 	for _, schedule := range s.log.Settings.Schedules {
 		switch row := s.rows.Get(schedule.Name); {
-		case row.NextMs == 0 || now.TimeOfDayMs < row.SetMs:
-			due.Schedules = append(due.Schedules, &wire.DueSchedule{Name: row.Name, Revision: row.Revision})
+		case needsSetting(row, now.TimeOfDayMs):
+			due.Schedules = append(due.Schedules, &wire.DueSchedule{Name: row.Name, Revision: row.Revision, SinceMs: min(row.SinceMs, now.TimeOfDayMs)})
 		case now.TimeOfDayMs >= row.NextMs && now.DueClockMs >= row.DueMs:
 			due.Schedules = append(due.Schedules, &wire.DueSchedule{Name: row.Name, Revision: row.Revision, FromMs: row.NextMs, OffsetS: row.NextOffsetS})
 		}
 	}
 	return due
 }
+
+func needsSetting(row *Row, nowMs int64) bool { return row.NextMs == 0 || nowMs < row.SetMs }
 
 // outageMs is the shortest gap in the gateways' heartbeats that counts as an outage. A step of the clocks looks the same.
 const outageMs = 5000
@@ -87,7 +95,7 @@ func (s *Table) Awaiting(tick *wire.Tick) *Row {
 // Advance takes a tick that counts. It returns the row, in which the caller may note what became of the run.
 func (s *Table) Advance(tick *wire.Tick) *Row {
 	row := s.rows.Edit(tick.Schedule)
-	row.Revision, row.SetMs, row.NextMs = s.log.Next(), tick.Now.GetTimeOfDayMs(), tick.NextMs
+	row.Revision, row.SetMs, row.NextMs, row.SinceMs = s.log.Next(), tick.Now.GetTimeOfDayMs(), tick.NextMs, 0
 	row.DueMs = tick.Now.GetDueClockMs() + row.NextMs - row.SetMs
 	if tick.NextOffsetS != nil {
 		row.NextOffsetS = new(*tick.NextOffsetS)
@@ -99,11 +107,14 @@ func (s *Table) Advance(tick *wire.Tick) *Row {
 	return row
 }
 
-// Restored notes that a lost history may have had any tick until now. The log's clock has missed that time, and need not make it up.
-func (s *Table) Restored() {
+// Restored notes that a lost history may have had any tick from the backup until now. The log's clock has missed that time, and need not make it up.
+func (s *Table) Restored(takenMs int64) {
 	for row := range s.rows.All() {
 		s.rows.Edit(row.Name)
 		row.RestoredMs = s.log.TimeOfDayMs()
+		if needsSetting(row, row.RestoredMs) && row.SinceMs == 0 {
+			row.SinceMs = takenMs + s.log.SkippedMs
+		}
 		row.DueMs = min(row.DueMs, s.log.DueClockMs()+row.NextMs-row.RestoredMs)
 	}
 }

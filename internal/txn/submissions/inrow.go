@@ -19,6 +19,8 @@ const (
 	maxStepsInRow, maxStepsInRows = 2 << 10, 128 << 20
 	// firstRoomForSteps holds a dozen short steps.
 	firstRoomForSteps = 512
+	// maxFreeRooms bounds those that wait for later rows.
+	maxFreeRooms = 4096
 )
 
 // keepInput takes a new submission.
@@ -50,7 +52,7 @@ func (s *Table) appendToRow(row *Row, steps []*api.RecordedStep) bool {
 	}
 	kept := row.StepsInRow
 	if kept == nil {
-		kept = make([]byte, 0, max(size, firstRoomForSteps))
+		kept = s.roomForSteps(size)
 	}
 	for _, step := range steps {
 		if len(step.Key) == KeyBytes {
@@ -61,6 +63,23 @@ func (s *Table) appendToRow(row *Row, steps []*api.RecordedStep) bool {
 	s.stepsInRows += len(kept) - len(row.StepsInRow)
 	row.StepsInRow = kept
 	return true
+}
+
+func (s *Table) roomForSteps(size int) (room []byte) {
+	last := len(s.freeSteps) - 1
+	if last < 0 {
+		return make([]byte, 0, max(size, firstRoomForSteps))
+	}
+	room, s.freeSteps = s.freeSteps[last], s.freeSteps[:last]
+	return room
+}
+
+// dropStepsInRow keeps their memory for another row.
+func (s *Table) dropStepsInRow(row *Row) {
+	if cap(row.StepsInRow) == firstRoomForSteps && len(s.freeSteps) < maxFreeRooms {
+		s.freeSteps = append(s.freeSteps, row.StepsInRow[:0])
+	}
+	row.StepsInRow = nil
 }
 
 // stepsIn yields the keys and the results that were appended to a row. A key may come more than once.

@@ -15,3 +15,6 @@ func hasItsMost(r *batch, taker *wire.TakerRow) bool {
 
 // outlastsRevokedBranches is false where the end of a grant overflows, and so has passed, once a branch's revoked intent has aborted.
 func (s *Table) outlastsRevokedBranches() bool { return s.log.Level() >= 6 }
+
+// grantsOneInATurn reports whether each worker that waits is granted one submission before any is granted a second.
+func (s *Table) grantsOneInATurn() bool { return s.log.Level() < 6 }

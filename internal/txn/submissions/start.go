@@ -31,6 +31,8 @@ const (
 	shutAfter, tryEveryUs = 64, 100_000
 	// A gateway probes the log every 50 ms, and a local one at least every second. Any longer silence is queueing.
 	probeWithinUs, localProbeWithinUs = 100_000, 1_100_000
+	// noticedUs is the queueing in each round trip that work which can wait does not cause.
+	noticedUs = 5_000
 	// goneAfterUs is when a silent gateway no longer counts, unless it had a long queue.
 	goneAfterUs = 3_000_000
 )
@@ -137,6 +139,12 @@ func (s *Table) bottleneck(q *queue) string {
 	return ""
 }
 
+// isCrowded reports whether a window that a submission uses is limiting.
+func (s *Table) isCrowded(row *Row) bool {
+	limits := func(w *laneWindow) bool { return w.Window.Size != 0 }
+	return s.pace().GetWindow().GetSize() != 0 || slices.ContainsFunc(s.queue(row.Name).windows, limits)
+}
+
 // heldBack says what has kept a submission from starting for over a second, or returns "".
 func (s *Table) heldBack(row *Row) string {
 	if row.State != waiting || row.Attempt != 0 || row.DueMs > s.nowMs()-1000 {
@@ -195,12 +203,40 @@ func (s *Table) NoteProbe(gateway uint64, probe *wire.Probe) {
 type Lane struct {
 	Service        string
 	WaitUs, TurnUs int64
+	IsSlow         bool // its intents take much longer than they need
 	// Waiting yields the workflows whose seals wait for it.
 	Waiting func(yield func(workflow string) bool)
 }
 
-// Pace moves the windows on. It is part of each sweep, and takes the lanes that have not halted.
-func (s *Table) Pace(elapsedUs int64, lanes []Lane) {
+// Queues is how the log and the lanes stand at a sweep.
+type Queues struct {
+	ElapsedUs, LagUs int64
+	Lanes            []Lane // that have not halted
+	// Intents are in those lanes, and SealsHeld wait for the window on seals.
+	Intents, DirectIntents, SealsHeld int
+}
+
+// NoteLag takes the lag of the leader's machine, from each entry.
+func (s *Table) NoteLag(us int64) {
+	if seals := s.pace().GetSeals(); us < seals.GetLagUs() {
+		s.paces.Edit(0)
+		seals.LagUs = us
+	}
+}
+
+// HasRoomForSeal reports whether the log can take a first seal. It counts the intents only if it must.
+func (s *Table) HasRoomForSeal(intents func() int) bool {
+	seals := s.pace().GetSeals()
+	return seals.GetSize() == 0 || int64(intents()) < seals.Size
+}
+
+// Spare returns how many workflows start in a second, and whether more could start with no queue that a caller would notice.
+func (s *Table) Spare() (perSecond int64, hasRoom bool) {
+	return window.PerSecond(s.pace().GetWindow()), !s.pace().GetQueued()
+}
+
+// Pace moves the windows on. It is part of each sweep.
+func (s *Table) Pace(queues Queues) {
 	pace := s.paces.Edit(0)
 	switch idle := s.rows.Len() == 0; {
 	case s.startsAll() || idle && pace == nil:
@@ -210,13 +246,18 @@ func (s *Table) Pace(elapsedUs int64, lanes []Lane) {
 		return
 	case pace == nil:
 		pace = s.paces.Insert(0)
-		pace.Window = new(wire.Window)
+		pace.Window, pace.Seals = new(wire.Window), new(wire.SealWindow)
 	}
-	sample := window.Sample{ElapsedUs: elapsedUs, Running: s.running}
+	window.NextForSeals(pace.Seals, window.SealSample{
+		ElapsedUs: queues.ElapsedUs, LagUs: queues.LagUs, Running: s.running, Intents: queues.Intents, Direct: queues.DirectIntents, Held: queues.SealsHeld > 0,
+	})
+	sample := window.Sample{ElapsedUs: queues.ElapsedUs, Running: s.running}
 	sample.WaitUs, pace.Swamped = s.judgeGateways()
+	sample.WaitUs += int64(queues.SealsHeld) * 1_000_000 / max(1, window.PerSecond(pace.Window))
+	pace.Queued = sample.WaitUs > window.WaitFor(noticedUs) || slices.ContainsFunc(queues.Lanes, func(l Lane) bool { return l.IsSlow })
 	window.Next(pace.Window, sample)
 	pace.Most = window.Ramp(pace.Window, sample)
-	s.paceLanes(pace, elapsedUs, lanes)
+	s.paceLanes(pace, queues.ElapsedUs, queues.Lanes)
 }
 
 func (s *Table) forgetPace() {

@@ -66,8 +66,16 @@ func slowPauseMs(row *Row) int64 {
 	return min(maxRetryMs*n*n, maxSlowRetryMs)
 }
 
-// Lose counts an attempt whose worker died or hung. The workflow may be the cause, so it is not run for ever.
-func (s *Table) Lose(row *Row, reason string) { s.lose(row, reason, stopsWorkers, 0) }
+// Lose counts an attempt that hung in a live worker. The workflow may be the cause, so it is not run for ever.
+// While the cluster has more work than it can do, the likelier cause is Sluice's own delay, and that is not counted.
+func (s *Table) Lose(row *Row, reason string) (counted bool) {
+	if s.isCrowded(row) {
+		s.Retry(row, reason+", while the cluster had all the work that it could finish", 0)
+		return false
+	}
+	s.lose(row, reason, stopsWorkers, s.companyOfSurvivor(row))
+	return true
+}
 
 const stopsWorkers = "may be what stops its workers"
 
@@ -77,9 +85,9 @@ func (s *Table) TimeOut(row *Row, reason string) {
 		s.Retry(row, reason+keptWaiting, 0)
 		return
 	}
-	grant := row.Grant
-	s.Lose(row, reason)
-	row.TimedOut = grant
+	if grant := row.Grant; s.Lose(row, reason) {
+		row.TimedOut = grant
+	}
 }
 
 const keptWaiting = ", while it waited for a service or another workflow"
@@ -113,11 +121,13 @@ func (s *Table) LoseToRecurrence(row *Row, reason string) {
 		s.rows.Edit(row.Workflow).LostBranch = reason
 		return
 	}
-	s.lose(row, reason, "makes no progress", 0)
+	s.lose(row, reason, "makes no progress", s.companyOfSurvivor(row))
 }
 
 // LoseRace ends a grant that has a lost branch, and no other that has committed.
-func (s *Table) LoseRace(row *Row) { s.lose(row, row.LostBranch, "makes no progress", 0) }
+func (s *Table) LoseRace(row *Row) {
+	s.lose(row, row.LostBranch, "makes no progress", s.companyOfSurvivor(row))
+}
 
 func (s *Table) lose(row *Row, reason, suspicion string, company uint32) {
 	lost := row.Lost + 1

@@ -3,6 +3,8 @@ package submissions
 import (
 	"fmt"
 	"math/bits"
+
+	"sluice/internal/txn/loops"
 )
 
 // A submission that has lost suspectAfter attempts is a **suspect**, because it may be what kills its workers (W29). To find the one
@@ -54,6 +56,18 @@ func companyAfter(lost int) uint32 {
 	return uint32(min(max(bits.Len(uint(lost/2))-1, 0)/2, companies-1))
 }
 
+// companyOfSurvivor follows a loss that a submission's worker has survived, such as a time-out. That is no reason to keep it from others,
+// until its last attempt: a neighbour that holds up their worker must not have it parked.
+func (s *Table) companyOfSurvivor(row *Row) uint32 {
+	switch {
+	case s.runsSuspectsAlone() || row.Lost+2 >= loops.MaxLostAttempts:
+		return 0
+	case isSuspect(row):
+		return row.Company
+	}
+	return companies - 1
+}
+
 // loseGrantsOf takes a lease that has expired.
 func (s *Table) loseGrantsOf(lease uint64) {
 	h, reason := s.holding(lease), fmt.Sprintf("its worker's lease %d expired", lease)
@@ -62,11 +76,11 @@ func (s *Table) loseGrantsOf(lease uint64) {
 	for _, row := range rows {
 		switch {
 		case s.runsSuspectsAlone():
-			s.Lose(row, reason)
+			s.lose(row, reason, stopsWorkers, 0)
 		case !isSuspect(row):
 			s.lose(row, reason, stopsWorkers, companyAfter(len(rows)))
 		case together == 1:
-			s.Lose(row, reason)
+			s.lose(row, reason, stopsWorkers, 0)
 		default:
 			s.requeue(row, interrupted, max(firstLossMs, slowPauseMs(row)), func() {
 				row.Company, row.Reason, row.TimedOut = companyAfter(together), reason, 0

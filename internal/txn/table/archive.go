@@ -45,6 +45,7 @@ type place struct {
 }
 
 // Filter is a Store that knows most of the keys that it lacks without reading the disk.
+// It has one answer for all keys that differ only in zeros at their end.
 type Filter interface {
 	Lacks(key []byte) bool
 	// PrefetchLacks queues the trip to memory that Lacks will make.
@@ -77,6 +78,12 @@ func hashFamily(key string) Hash {
 		key = key[:len(key)-1]
 	}
 	return HashName(key)
+}
+
+// Lacks reports whether it is known at once that a key has no row, and that no key has one which only adds zeros to it.
+func (a *archive) Lacks(key string) bool {
+	hash := hashFamily(key)
+	return a.set.filter != nil && a.changed.index.Likely(hash) == 0 && a.saving.index.Likely(hash) == 0 && a.set.filter.Lacks(a.storedKey(key))
 }
 
 func (a *archive) get(key string) []byte {

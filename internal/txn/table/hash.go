@@ -1,19 +1,48 @@
 package table
 
 import (
+	"encoding/binary"
 	"hash/maphash"
 	"iter"
 	"math/bits"
+	"unsafe"
 )
 
 // Hash is what an Index and Pages find a key by. It differs from process to process, so that nobody can
 // choose keys that collide. It must therefore never decide an order, and is never stored.
 type Hash uint64
 
-var seed = maphash.MakeSeed()
+var secrets = [3]uint64{secret(), secret(), secret()}
 
-// HashName hashes a name.
-func HashName(name string) Hash { return Hash(maphash.String(seed, name)) }
+func secret() uint64 { return maphash.Comparable(maphash.MakeSeed(), 0) }
+
+// HashName hashes a name. It is wyhash, as in Go's maps where the processor has no AES. A workflow needs over a hundred
+// hashes, and package maphash takes three calls for each.
+func HashName(name string) Hash {
+	b, le := unsafe.Slice(unsafe.StringData(name), len(name)), binary.LittleEndian
+	var x, y uint64
+	h := secrets[0]
+	switch n := len(b); {
+	case n > 16:
+		for i := 0; i < n-16; i += 16 {
+			block := b[i:][:16]
+			h = mix(le.Uint64(block)^secrets[1], le.Uint64(block[8:])^h)
+		}
+		x, y = le.Uint64(b[n-16:]), le.Uint64(b[n-8:])
+	case n >= 8:
+		x, y = le.Uint64(b), le.Uint64(b[n-8:])
+	case n >= 4:
+		x, y = uint64(le.Uint32(b)), uint64(le.Uint32(b[n-4:]))
+	case n > 0:
+		x = uint64(b[0]) | uint64(b[n/2])<<8 | uint64(b[n-1])<<16
+	}
+	return Hash(mix(secrets[2]^uint64(len(b)), mix(x^secrets[1], y^h)))
+}
+
+func mix(a, b uint64) uint64 {
+	high, low := bits.Mul64(a, b)
+	return high ^ low
+}
 
 // HashPosition hashes a position of the log. A few in a row stay side by side, so that new ones share a trip to memory.
 func HashPosition(position uint64) Hash {

@@ -1,9 +1,8 @@
 package table
 
 import (
-	"hash/maphash"
 	"iter"
-	"math/bits"
+	"unsafe"
 )
 
 // An index that reaches shardFrom slots is split into so many shards. Each then grows alone, so no growth takes long.
@@ -15,8 +14,7 @@ type index[K Key, T any, R Row[T]] struct {
 	shards []shard[K, T, R]
 	last   *slot[K, T, R] // that was found. Most lookups are for that one again
 	len    int
-	seed   maphash.Seed
-	salt   uint64 // does for numbers what seed does for strings
+	salt   uint64
 }
 
 type shard[K Key, T any, R Row[T]] struct {
@@ -30,19 +28,22 @@ type entry[K Key, T any, R Row[T]] struct {
 }
 
 func newIndex[K Key, T any, R Row[T]]() index[K, T, R] {
-	x := index[K, T, R]{seed: maphash.MakeSeed()}
-	x.salt = maphash.Comparable(x.seed, 0)
+	x := index[K, T, R]{salt: secret()}
 	x.reshard(1)
 	return x
 }
 
+// KeysTogether is how many numbers in a row share a cache line of a Table's index.
+const KeysTogether = 4
+
 // hash keeps a few numbers in a row side by side. They are mostly positions, so one commit's rows share a trip to memory.
 func (x *index[K, T, R]) hash(key K) Hash {
-	if n, ok := any(&key).(*uint64); ok {
-		high, low := bits.Mul64(*n>>2^x.salt, 0x9e3779b97f4a7c15)
-		return Hash((high^low)&^3 | (*n^x.salt)&3)
+	const golden = 0x9e3779b97f4a7c15
+	if unsafe.Sizeof(key) == unsafe.Sizeof(uint64(0)) { // which the compiler knows, unlike the key's type
+		n := *(*uint64)(unsafe.Pointer(&key))
+		return Hash(mix(n/KeysTogether^x.salt, golden)&^(KeysTogether-1) | (n^x.salt)%KeysTogether)
 	}
-	return Hash(maphash.String(x.seed, *any(&key).(*string)))
+	return Hash(mix(uint64(HashName(*(*string)(unsafe.Pointer(&key))))^x.salt, golden))
 }
 
 func (x *index[K, T, R]) shard(h Hash) *shard[K, T, R] {
@@ -50,11 +51,15 @@ func (x *index[K, T, R]) shard(h Hash) *shard[K, T, R] {
 }
 
 func (x *index[K, T, R]) find(key K) *slot[K, T, R] {
-	if x.len == 0 {
-		return nil
-	}
 	if x.last != nil && x.last.key == key {
 		return x.last
+	}
+	return x.search(key)
+}
+
+func (x *index[K, T, R]) search(key K) *slot[K, T, R] {
+	if x.len == 0 {
+		return nil
 	}
 	hash := x.hash(key)
 	entries := x.shard(hash).entries

@@ -86,6 +86,9 @@ func (p *Pages) Get(h Hash, name string) []byte {
 	return value
 }
 
+// Empty reports whether there is no entry.
+func (p *Pages) Empty() bool { return len(p.pages) == 0 }
+
 // Names yields each name, as often as it was put.
 func (p *Pages) Names() iter.Seq[string] {
 	return func(yield func(string) bool) {
@@ -112,7 +115,10 @@ func (p *Pages) Expire(byUs int64) (position uint64) {
 }
 
 func cutField(b []byte) (field, rest []byte) {
-	size, n := binary.Uvarint(b)
+	size, n := uint64(b[0]), 1
+	if size >= 0x80 {
+		size, n = binary.Uvarint(b)
+	}
 	return slices.Clip(b[n:][:size]), b[n:][size:]
 }
 

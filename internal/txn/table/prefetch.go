@@ -9,10 +9,13 @@ import (
 // A lookup is two trips to memory, and the second depends on the first. So a caller that
 // will make many starts the first of each with Set.Trips, then the second of each, and only then looks up.
 
+// usualProbes is how many entries of an index most lookups and removals read. They may lie in two cache lines.
+const usualProbes = 3
+
 // Prefetch queues the first trip of a lookup.
 func (x *Index) Prefetch(trips *prefetch.Queue, h Hash) {
 	if len(x.entries) > 0 {
-		prefetch.Of(trips, &x.entries[uint32(h)&uint32(len(x.entries)-1)])
+		prefetch.Front(trips, &x.entries[uint32(h)&uint32(len(x.entries)-1)], usualProbes*unsafe.Sizeof(x.entries[0]))
 	}
 }
 
@@ -56,7 +59,7 @@ func (t *Table[K, T, R]) Prefetch(key K) { t.prefetch(key) }
 func (t *Table[K, T, R]) prefetch(key K) Hash {
 	hash := t.slots.hash(key)
 	entries := t.slots.shard(hash).entries
-	prefetch.Of(&t.set.Trips, &entries[int(hash)&(len(entries)-1)])
+	prefetch.Front(&t.set.Trips, &entries[int(hash)&(len(entries)-1)], usualProbes*unsafe.Sizeof(entries[0]))
 	return hash
 }
 
@@ -66,6 +69,13 @@ func (t *Table[K, T, R]) PrefetchRow(key K) { t.prefetchRow(t.slots.hash(key), u
 func (t *Table[K, T, R]) prefetchRow(hash Hash, bytes uintptr) {
 	if s := t.slots.likely(hash); s != nil {
 		prefetch.Front(&t.set.Trips, s, unsafe.Sizeof(*s)+nameRoomBytes+bytes) // see newSlot
+	}
+}
+
+// PrefetchNew queues the memory of so many new rows of a table that recycles.
+func (t *Table[K, T, R]) PrefetchNew(rows int) {
+	for _, s := range t.free[max(0, len(t.free)-rows):] {
+		prefetch.Front(&t.set.Trips, s, unsafe.Sizeof(*s)+unsafe.Sizeof(*R(nil)))
 	}
 }
 
@@ -95,4 +105,31 @@ func (t *Table[K, T, R]) InMemory(key K) R {
 		return s.row
 	}
 	return nil
+}
+
+// savedTogether is how many rows of a checkpoint come from memory together.
+const savedTogether = 16
+
+// Scattered is a row that can queue the trips to what it points to.
+type Scattered interface{ PrefetchParts(*prefetch.Queue) }
+
+func (s *Set) fetch(slots []saver) {
+	for _, slot := range slots {
+		slot.prefetch(&s.Trips)
+	}
+	s.Trips.Start()
+	for _, slot := range slots {
+		slot.prefetchParts(&s.Trips)
+	}
+	s.Trips.Start()
+}
+
+func (s *slot[K, T, R]) prefetch(trips *prefetch.Queue) {
+	prefetch.Front(trips, s, unsafe.Sizeof(*s)+nameRoomBytes+unsafe.Sizeof(*R(nil)))
+}
+
+func (s *slot[K, T, R]) prefetchParts(trips *prefetch.Queue) {
+	if row, is := any(s.row).(Scattered); is && s.row != nil && s.unsaved {
+		row.PrefetchParts(trips)
+	}
 }

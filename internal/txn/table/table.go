@@ -67,6 +67,8 @@ type saver interface {
 	save()
 	release()
 	move(place int)
+	prefetch(*prefetch.Queue)
+	prefetchParts(*prefetch.Queue)
 }
 
 // NewSet returns an empty set of tables over store.
@@ -112,7 +114,10 @@ func (s *Set) StepCheckpoint(rows int) (done bool) {
 		s.saved[0].release()
 		s.saved[0], s.saved = nil, s.saved[1:]
 	}
-	for ; rows > 0 && len(s.saving) > 0; rows-- {
+	for i := 0; rows > 0 && len(s.saving) > 0; i, rows = i+1, rows-1 {
+		if i%savedTogether == 0 {
+			s.fetch(s.saving[:min(len(s.saving), savedTogether)])
+		}
 		s.saving[0].save()
 		s.saving[0], s.saving = nil, s.saving[1:]
 	}
@@ -234,8 +239,8 @@ func Spilling[K Key, T any, R Row[T]](set *Set, prefix byte, keep int) *Table[K,
 	return t
 }
 
-// maxFree is how many deleted rows a table keeps for use again.
-const maxFree = 1024
+// maxFree is how many deleted rows a table keeps for use again. A lane's verdicts come by the thousand.
+const maxFree = 4096
 
 // Recycle has the table wipe a deleted row at Set.EndEntry, and give its memory to a later one.
 // That memory is still in the processor's cache, where new memory is not.
@@ -265,8 +270,14 @@ func Cold[K Key, T any, R Row[T]](set *Set, prefix byte) *Table[K, T, R] {
 
 // Get returns a row for reading, or nil.
 func (t *Table[K, T, R]) Get(key K) R {
-	if s := t.slots.find(key); s != nil {
+	if s := t.slots.last; s != nil && s.key == key {
 		return s.row
+	}
+	if s := t.slots.search(key); s != nil {
+		return s.row
+	}
+	if t.cold+t.gaps == 0 {
+		return nil
 	}
 	row := t.fetch(key)
 	if row == nil && t.slots.len < t.gaps {
@@ -279,7 +290,10 @@ func (t *Table[K, T, R]) Get(key K) R {
 
 // Edit returns a row that the caller may change until the next checkpoint starts, or nil.
 func (t *Table[K, T, R]) Edit(key K) R {
-	s := t.slots.find(key)
+	s := t.slots.last
+	if s == nil || s.key != key {
+		s = t.slots.search(key)
+	}
 	if s == nil {
 		row := t.fetch(key)
 		if row == nil {
@@ -289,7 +303,9 @@ func (t *Table[K, T, R]) Edit(key K) R {
 		t.cold--
 		t.slots.add(s)
 	}
-	s.touch()
+	if s.generation != t.set.generation {
+		s.touch()
+	}
 	return s.row
 }
 

@@ -28,6 +28,8 @@ const (
 	limitAfterUs, openAfterUs = 500_000, 5_000_000
 	// A window looks back for as long as its workflows live, within these bounds.
 	leastLifeUs, maxLifeUs = 1_000_000, 120_000_000
+	// carriedLives is for how many of those it remembers what it has carried, to return to that after a fault.
+	carriedLives = 10
 	// maxAnswerUs is how soon a queue that every call meets shows more work, however long the workflows live.
 	maxAnswerUs      = 10_000_000
 	turnoverMemoryUs = 2_000_000
@@ -62,6 +64,9 @@ func HasRoom(w *wire.Window, running int) bool { return w.GetSize() == 0 || int6
 // Holds reports whether a window has lately had a queue, or held a workflow back. w may be nil.
 func Holds(w *wire.Window) bool { return w.GetSize() != 0 && w.PhaseUs == 0 }
 
+// PerSecond is how many workflows have lately started and ended in a second. w may be nil.
+func PerSecond(w *wire.Window) int64 { return w.GetTurnover() / one }
+
 // Next is the one transition. Between two calls, the caller counts w.Starts, and sets w.Held if the window has kept one from starting.
 func Next(w *wire.Window, s Sample) {
 	ends := max(0, w.Starts+w.Running-int64(s.Running))
@@ -73,18 +78,27 @@ func Next(w *wire.Window, s Sample) {
 	lifeUs := min(max(min(w.Working, int64(s.Running)*one)*1_000_000/max(w.Turnover, 1), leastLifeUs), maxLifeUs)
 	working := int64(s.Running) * one * lifeUs / (lifeUs + s.WaitUs)
 	follow(&w.Working, working, s, lifeUs)
+	if w.Working < w.Carried {
+		follow(&w.Carried, w.Working, s, carriedLives*lifeUs)
+	} else if s.WaitUs <= TargetUs && working <= w.Working*5/4 { // a surge has not been carried yet
+		follow(&w.Carried, w.Working, s, lifeUs)
+	}
 	switch {
 	case w.Size == 0:
 		if w.PhaseUs = lasted(w.PhaseUs, s, s.WaitUs > TargetUs && s.Running > least); w.PhaseUs >= limitAfterUs {
-			w.PhaseUs, w.CalmUs, w.Working = 0, 0, working
+			w.PhaseUs, w.CalmUs, w.Working, w.Overfull = 0, 0, working, true
 			w.Size = size(w, s, lifeUs)
 		}
 	case w.PhaseUs >= openAfterUs:
 		w.PhaseUs, w.Size = 0, 0
 	default:
 		w.PhaseUs = lasted(w.PhaseUs, s, !w.Held && s.WaitUs <= TargetUs)
-		if w.CalmUs = lasted(w.CalmUs, s, s.WaitUs < TargetUs/4); w.CalmUs == s.ElapsedUs && !s.AtEnd {
-			w.Working = max(w.Working, working) // the queue has gone, and may have been only a pause
+		w.Overfull = w.Overfull || s.WaitUs > TargetUs
+		if w.CalmUs = lasted(w.CalmUs, s, s.WaitUs < TargetUs/2); w.CalmUs > 0 && w.Overfull {
+			w.Working, w.Overfull = max(w.Working, w.Carried), false // the queue has gone, so its cause may have
+			if !s.AtEnd {
+				w.Working = max(w.Working, working)
+			}
 		}
 		w.Size = size(w, s, lifeUs)
 	}
@@ -102,23 +116,27 @@ func follow(average *int64, now int64, s Sample, memoryUs int64) {
 	*average += (now - *average) * min(s.ElapsedUs, memoryUs) / memoryUs
 }
 
-// size is those that work, and as many as make a queue of TargetUs. A window that has left no queue may be far too small, so it grows ever faster.
+// size is those that work, and as many as make a queue of TargetUs. A window that has left no queue has room for an eighth more,
+// and for a quarter more in each life after that. With twice as much it has doubled before that shows, and the queue comes back as a wave.
 func size(w *wire.Window, s Sample, lifeUs int64) int64 {
 	answerUs := lifeUs
 	if !s.AtEnd {
 		answerUs = min(lifeUs, maxAnswerUs)
 	}
-	factor := min(one+TargetUs*one/lifeUs+w.CalmUs/2*one/answerUs, maxFactor)
+	factor := one + TargetUs*one/lifeUs
+	if w.CalmUs > 0 {
+		factor = min(factor+one/8+w.CalmUs/4*one/answerUs, maxFactor)
+	}
 	return max(least, w.Working*factor/(one*one)+least*min(w.CalmUs, answerUs)/4_000_000)
 }
 
 // queueingTargetUs is the queueing of a gateway's probes that stands for TargetUs, since a workflow meets that in each of its round trips.
-const queueingTargetUs = 100_000
+const queueingTargetUs, longQueueingUs = 100_000, 250_000
 
 // WaitFor turns a gateway's queueing into the wait of a workflow. A long queue counts for more, since it costs leases and not only time.
 func WaitFor(queueingUs int64) int64 {
 	queueingUs = min(queueingUs, 10*queueingTargetUs)
-	return TargetUs * queueingUs / queueingTargetUs * queueingUs / queueingTargetUs
+	return TargetUs * queueingUs / queueingTargetUs * max(queueingUs, longQueueingUs) / longQueueingUs
 }
 
 // rampPerSecond is how fast the workflows that run may grow in number, even with no queue. A queue takes a moment to show.

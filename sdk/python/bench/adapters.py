@@ -1,9 +1,10 @@
 """Prints a worker's CPU time for an agent's run, with and without Sluice, for each adapter.
 
-    SLUICE_BINARY=bin/sluice sdk/python/.venv/bin/python sdk/python/bench/adapters.py [FRAMEWORK]...
+    SLUICE_BINARY=bin/sluice sdk/python/.venv/bin/python sdk/python/bench/adapters.py [--client] [FRAMEWORK]...
 
-The model is scripted and costs next to nothing, so a real provider's client would lower each ratio. In turn it calls
-a read, a reversible and an irreversible function, which the same process runs. Ten runs are under way at once.
+The model is scripted and costs next to nothing. In turn it calls a read, a reversible and an irreversible function,
+which the same process runs. Ten runs are under way at once. `no_agent` makes those calls and steps with no framework,
+so no adapter can add less than that takes.
 """
 
 import argparse
@@ -52,10 +53,47 @@ def next_call(turns: str, turn: int) -> tuple[str, dict[str, Any]] | None:
     return (PLAIN[turn % 3].__name__, {"order": f"order-{turn}", "pallets": turn}) if turn < int(turns) - 1 else None
 
 
-def pydantic_ai() -> Run:
+def openai_client() -> Any:
+    """Returns OpenAI's client, with the script in place of the network."""
+    import httpx2
+    import openai
+
+    def complete(request: httpx2.Request) -> httpx2.Response:
+        messages = json.loads(request.content)["messages"]
+        message: dict[str, Any] = {"role": "assistant", "content": "Done."}
+        if call := next_call(messages[0]["content"], len(messages) // 2):
+            function = {"name": call[0], "arguments": json.dumps(call[1])}
+            calls = [{"id": f"c{len(messages)}", "type": "function", "function": function}]
+            message = {"role": "assistant", "tool_calls": calls}
+        choice = {"index": 0, "message": message, "finish_reason": "tool_calls" if call else "stop"}
+        completion = {"id": "r", "object": "chat.completion", "created": 1, "model": "m", "choices": [choice]}
+        return httpx2.Response(200, json=completion)
+
+    network = httpx2.AsyncClient(transport=httpx2.MockTransport(complete))
+    return openai.AsyncOpenAI(api_key="none", base_url="http://127.0.0.1:9", http_client=network)
+
+
+@app.recorded(pure=True)
+async def think(turns: int, turn: int) -> str:
+    return json.dumps(next_call(str(turns), turn))
+
+
+def no_agent(_: Any) -> Run:
+    async def run(tx: sluice.AsyncTx | None, turns: int) -> None:
+        for turn in range(turns):
+            call = json.loads(await (think(tx, turns, turn) if tx else think.__wrapped__(turns, turn)))
+            if call:
+                await (HOSTED[turn % 3](tx, **call[1]) if tx else PLAIN[turn % 3](**call[1]))
+
+    return run
+
+
+def pydantic_ai(client: Any) -> Run:
     from pydantic_ai import Agent
     from pydantic_ai.messages import ModelResponse, TextPart, ToolCallPart
     from pydantic_ai.models.function import FunctionModel
+    from pydantic_ai.models.openai import OpenAIChatModel
+    from pydantic_ai.providers.openai import OpenAIProvider
 
     from sluice.pydantic_ai import run, tools
 
@@ -64,16 +102,17 @@ def pydantic_ai() -> Run:
             return ModelResponse([ToolCallPart(*call)])
         return ModelResponse([TextPart("Done.")], finish_reason="stop")
 
-    model = FunctionModel(answer)
+    model = OpenAIChatModel("m", provider=OpenAIProvider(openai_client=client)) if client else FunctionModel(answer)
     plain, hosted = Agent(model, tools=PLAIN), Agent(model, tools=tools(*HOSTED))
     return lambda tx, turns: run(tx, hosted, str(turns)) if tx else plain.run(str(turns))
 
 
-def langchain() -> Run:
+def langchain(client: Any) -> Run:
     from langchain.agents import create_agent
     from langchain_core.language_models import BaseChatModel
     from langchain_core.messages import AIMessage
     from langchain_core.outputs import ChatGeneration, ChatResult
+    from langchain_openai import ChatOpenAI
 
     from sluice.langchain import SluiceMiddleware, tools
 
@@ -94,9 +133,12 @@ def langchain() -> Run:
         async def _agenerate(self, messages: Sequence[Any], *_: Any, **__: Any) -> ChatResult:
             return self._generate(messages)
 
+    model: Any = Scripted()
+    if client:
+        model = ChatOpenAI(model="m", api_key="none", root_async_client=client, async_client=client.chat.completions)
     middleware = SluiceMiddleware()
-    plain: Any = create_agent(Scripted(), PLAIN)
-    hosted = create_agent(Scripted(), tools(*HOSTED), middleware=[middleware])
+    plain: Any = create_agent(model, PLAIN)
+    hosted = create_agent(model, tools(*HOSTED), middleware=[middleware])
 
     def run(tx: sluice.AsyncTx | None, turns: int) -> Awaitable[object]:
         state = {"messages": str(turns)}
@@ -105,7 +147,7 @@ def langchain() -> Run:
     return run
 
 
-def openai_agents() -> Run:
+def openai_agents(client: Any) -> Run:
     import agents
     from openai.types.responses import ResponseFunctionToolCall, ResponseOutputMessage, ResponseOutputText
 
@@ -129,8 +171,12 @@ def openai_agents() -> Run:
 
     agents.set_tracing_disabled(True)
     runner = SluiceRunner()
-    plain = agents.Agent(name="clerk", model=Scripted(), tools=[agents.function_tool(each) for each in PLAIN])
-    hosted = agents.Agent(name="clerk", model=Scripted(), tools=[*tools(*HOSTED), *runner.tools])
+
+    def model() -> agents.Model:
+        return agents.OpenAIChatCompletionsModel("m", client) if client else Scripted()
+
+    plain = agents.Agent(name="clerk", model=model(), tools=[agents.function_tool(each) for each in PLAIN])
+    hosted = agents.Agent(name="clerk", model=model(), tools=[*tools(*HOSTED), *runner.tools])
 
     def run(tx: sluice.AsyncTx | None, turns: int) -> Awaitable[object]:
         if tx:
@@ -140,7 +186,7 @@ def openai_agents() -> Run:
     return run
 
 
-FRAMEWORKS = {make.__name__: make for make in (pydantic_ai, langchain, openai_agents)}
+FRAMEWORKS = {make.__name__: make for make in (no_agent, pydantic_ai, langchain, openai_agents)}
 runs: dict[str, Run] = {}
 
 
@@ -162,8 +208,8 @@ async def milliseconds(framework: str, turns: int, with_sluice: bool) -> float:
     return 1000 * (time.process_time() - began) / (rounds * AT_ONCE)
 
 
-async def compare(framework: str) -> None:
-    runs[framework] = FRAMEWORKS[framework]()
+async def compare(framework: str, client: Any) -> None:
+    runs[framework] = FRAMEWORKS[framework](client)
     for with_sluice in (False, True):  # imports and caches
         await milliseconds(framework, 20, with_sluice)
     for turns in (2, 7, 35):
@@ -175,13 +221,14 @@ async def compare(framework: str) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("frameworks", nargs="*", default=list(FRAMEWORKS))
+    parser.add_argument("--client", action="store_true", help="ask the script through OpenAI's client")
     options = parser.parse_args()
 
     async def measure(gateway: str) -> None:
         app._connect = lambda **more: sluice.Client(gateway, **more)  # type: ignore[assignment]
         async with app:
             for framework in options.frameworks:
-                await compare(framework)
+                await compare(framework, openai_client() if options.client else None)
 
     with Cluster(real=HOSTED) as cluster:
         asyncio.run(measure(cluster.gateway))

@@ -122,6 +122,8 @@ async def obey(tx, answers, verb, *arguments):
             return "caught"
         case "raise", []:
             raise ValueError("its own error")
+        case "quit", []:
+            raise SystemExit("it quits")
         case "fail", []:
             raise sluice.Fail("a deliberate no")
         case "gather", operations:

@@ -1,7 +1,10 @@
 """sluice.sqlalchemy, on the database that TestPythonSessionsAsTools starts."""
 
 import asyncio
+import contextlib
 import os
+import uuid
+from dataclasses import dataclass, field
 from decimal import Decimal
 
 import pytest
@@ -71,6 +74,36 @@ routed = tool_on("routed", sessionmaker(engine, class_=Routing))
 serializable = tool_on("serializable", sessionmaker(create_engine(URL, isolation_level="SERIALIZABLE")))
 
 
+pooled = Database(app, sessionmaker(engine), pooled_by_session=True).reversible(undo=erase, name="pooled", **UNDOABLE)(
+    write
+)
+single = create_engine(URL, pool_size=1, max_overflow=0)
+
+
+@Database(app, sessionmaker(single)).reversible(undo=lambda db, result, statements, is_raw: None, **UNDOABLE)
+def send(db, statements: list[str], is_raw: bool) -> None:
+    write(db, "plain")
+    raw = db.connection().connection.driver_connection
+    for statement in statements:
+        with contextlib.suppress(Exception):
+            if not is_raw:
+                db.execute(text(statement))
+            elif statement in ("COMMIT", "ROLLBACK"):
+                getattr(raw, statement.lower())()
+            else:
+                raw.execute(statement)
+
+
+def note_the_undo(db, result, how):
+    runs.append("undo")
+    db.execute(text(INSERT))
+    if runs.count("undo") == 1:
+        db.execute(text("COMMIT"))
+
+
+undone_badly = shop.reversible(undo=note_the_undo, name="undone_badly", **UNDOABLE)(write)
+
+
 @Database(app, sessionmaker(engine, autobegin=False)).read(resources=["notes"])
 def begins_itself(db) -> int:
     with db.begin():
@@ -80,6 +113,17 @@ def begins_itself(db) -> int:
 @shop.read(resources=["notes"])
 def count(db, statement: str = "SELECT count(*) FROM notes") -> int:
     return db.scalar(text(statement))
+
+
+@dataclass
+class Receipt:
+    total: float
+    id: uuid.UUID = field(default_factory=uuid.uuid4)
+
+
+@shop.reversible(undo=lambda db, result: runs.append(result), **UNDOABLE)
+def bill(db) -> Receipt:
+    return {"total": 5}
 
 
 async def erase_awaited(db, result, fails):
@@ -122,6 +166,13 @@ def test_a_call_stands_with_its_commit_and_is_undone_by_an_abort():
     assert notes() == 1
 
 
+def test_an_undo_finds_a_call_whose_result_its_type_has_spelled_anew():
+    with pytest.raises(ZeroDivisionError):
+        app.run(lambda tx: [runs.append(bill(tx)), 1 / 0])
+    notes()  # which waits for the undo
+    assert runs == [Receipt(5.0, runs[0].id)] * 2
+
+
 @pytest.mark.parametrize(
     ("how", "reason"),
     [
@@ -139,6 +190,54 @@ def test_an_error_is_a_refusal_that_leaves_nothing(how, reason):
     with pytest.raises(sluice.RefusedError, match=reason):
         app.run(lambda tx: note(tx, how))
     assert (notes(), sql("SELECT qty FROM shelf")) == (0, 1)
+
+
+INSERT = "INSERT INTO public.notes DEFAULT VALUES"
+
+
+@pytest.mark.parametrize("is_raw", [False, True])
+@pytest.mark.parametrize("drivers_mode", [None, False])
+@pytest.mark.parametrize(
+    "statements",
+    [
+        ["COMMIT"],
+        ["COMMIT AND CHAIN", INSERT, "END"],
+        ["ROLLBACK", INSERT, "COMMIT"],
+        [f"ROLLBACK; {INSERT}"],
+        ["ROLLBACK", "BEGIN", INSERT, "COMMIT"],
+        ["ROLLBACK AND CHAIN", INSERT],
+        ["ROLLBACK AND CHAIN", "INSERT INTO notes DEFAULT VALUES", "COMMIT"],
+    ],
+    ids=str,
+)
+def test_a_function_that_ends_its_transaction_is_refused_once_and_leaves_nothing(statements, drivers_mode, is_raw):
+    with single.connect() as connection:
+        connection.connection.driver_connection.read_only = drivers_mode
+    with pytest.raises(sluice.RefusedError, match="has ended its transaction"):
+        app.run(lambda tx: send(tx, statements, is_raw))
+    assert (len(runs), notes()) == (1, 0)
+    with single.connect() as connection:  # which is the function's, and must serve other code as before
+        connection.exec_driver_sql("INSERT INTO notes DEFAULT VALUES")
+
+
+def test_a_function_may_check_its_constraints_early():
+    app.run(lambda tx: send(tx, ["SET CONSTRAINTS ALL IMMEDIATE"], False))
+    assert notes() == 1
+
+
+def test_an_undo_that_commits_is_made_once():
+    with pytest.raises(ZeroDivisionError):
+        app.run(lambda tx: [undone_badly(tx, "plain"), 1 / 0])
+    assert (notes(), runs.count("undo")) == (2, 2)
+
+
+def test_an_engine_that_leads_to_a_pooler_is_refused_before_any_effect(monkeypatch):
+    monkeypatch.setattr("psycopg.ConnectionInfo.backend_pid", 1)
+    with pytest.raises(sluice.RefusedError, match="pooled_by_session"):
+        app.run(lambda tx: note(tx, "plain"))
+    assert runs == []
+    app.run(lambda tx: pooled(tx, "plain")[0])
+    assert runs == ["plain"]
 
 
 def test_only_a_write_of_this_services_collection_is_barred():
@@ -199,6 +298,9 @@ def test_an_irreversible_call_runs_after_the_commit():
 def test_a_read_cannot_write():
     with pytest.raises(sluice.RefusedError, match="read-only"):
         app.run(lambda tx: count(tx, "INSERT INTO notes DEFAULT VALUES RETURNING id"))
+    with pytest.raises(sluice.RefusedError, match="has ended its transaction"):
+        app.run(lambda tx: count(tx, f"ROLLBACK; {INSERT}"))
+    assert notes() == 0
 
 
 def test_an_async_session_is_committed_refused_and_undone():
@@ -206,3 +308,19 @@ def test_an_async_session_is_committed_refused_and_undone():
     with pytest.raises(sluice.RefusedError, match="ZeroDivisionError"):
         app.run(lambda tx: [note_awaited(tx, False), note_awaited(tx, True)])
     assert notes() == 1
+
+
+def test_an_engine_may_run_a_query_whenever_it_begins():
+    def choose_the_tenant(connection):
+        connection.exec_driver_sql("SELECT count(*) FROM notes")
+        connection.exec_driver_sql("SET LOCAL search_path = tenant, public")
+
+    event.listen(engine, "begin", choose_the_tenant)
+    try:
+        app.run(lambda tx: note(tx, "plain"), give_up_after=10)
+    finally:
+        event.remove(engine, "begin", choose_the_tenant)
+    assert notes() == 1
+    with contextlib.ExitStack() as stack:
+        pooled = [stack.enter_context(engine.connect()) for _ in range(engine.pool.checkedin())]
+        assert {connection.scalar(text("SHOW search_path")) for connection in pooled} == {'"$user", public'}

@@ -181,6 +181,8 @@ func (o operation) run(ctx context.Context, tx *client.Tx) (answer any, err erro
 		}
 	case "raise":
 		err = errors.New("its own error")
+	case "quit":
+		err = tx.Cancel(errors.New("it quits"))
 	case "fail":
 		err = client.Fail(errors.New("a deliberate no"))
 	case "start":

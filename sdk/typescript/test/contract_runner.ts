@@ -52,6 +52,7 @@ const verbs: Record<string, (tx: Tx, ...args: any[]) => unknown> = {
   all: (tx, ...scripts) => tx.all(...scripts.map((script) => (tx: Tx) => play(tx, script))),
   try: (tx, operation) => perform(tx, operation).catch(() => "caught"),
   raise: () => Promise.reject(new Error("its own error")),
+  quit: () => Promise.reject("it quits"),
   fail: () => Promise.reject(new Fail("a deliberate no")),
   gather: (tx, ...operations) => Promise.all(operations.map((operation) => perform(tx, operation))),
   start: (tx, operation) => void perform(tx, operation).catch(() => write({ event: "swallowed", value: operation })),

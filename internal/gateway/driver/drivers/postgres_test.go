@@ -201,7 +201,9 @@ func hotRow(s *shop) {
 	c.Drain(s)
 	s.want("SELECT qty FROM stock WHERE sku = 1", "0")
 	s.want("SELECT count(*) FROM notes a JOIN notes b ON a.note::int = -b.note::int - 1 AND a.tx = b.tx", "200")
-	s.want("SELECT (SELECT count(*) FROM sluice_progress), (SELECT count(*) FROM sluice_calls)", "1,0")
+	// The database gets its id some time after its first commit.
+	s.want("SELECT (SELECT count(*) FROM sluice_progress WHERE lane NOT LIKE 'id #%'), (SELECT count(*) FROM sluice_calls)", "1,0")
+	s.want("SELECT count(*) FROM (SELECT FROM sluice_progress WHERE lane LIKE 'id #%' OFFSET 1) others", "0")
 }
 
 func hostileArguments(s *shop) {

@@ -60,7 +60,15 @@ type longAttempts struct {
 	kinds    map[string]*kindAccount // see slowkinds.go
 	quickest *kindAccount
 
-	unrationed bool // for tests, to which a busy machine's statements must not look slow
+	unrationed bool // for preparations, and for tests, to which a busy machine's statements must not look slow
+}
+
+// budget returns the accounts that a transaction's time counts towards. A preparation holds up no lane, so nothing rations it.
+func (t *transaction) budget() *longAttempts {
+	if t.prepares {
+		return &t.driver.longPreparations
+	}
+	return &t.driver.long
 }
 
 // digestOf recognises an intent that is sealed again, under a new number.
@@ -135,7 +143,7 @@ func (a *attempt) cannotCommit() bool { return a.Rehearsed || endsStale(a.Steps)
 // hasRehearsedEnough reports whether the first of some attempts cannot commit, and must make way for one that can.
 func (t *transaction) hasRehearsedEnough(attempts []*attempt) bool {
 	mayCommit := func(a *attempt) bool { return !a.cannotCommit() }
-	return t.rehearsed >= rehearsalsTime && !t.driver.long.unrationed && attempts[0].cannotCommit() && slices.ContainsFunc(attempts, mayCommit)
+	return t.rehearsed >= rehearsalsTime && !t.budget().unrationed && attempts[0].cannotCommit() && slices.ContainsFunc(attempts, mayCommit)
 }
 
 func busyWithSlowIntents() *wire.Verdict {

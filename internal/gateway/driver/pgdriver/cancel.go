@@ -212,7 +212,7 @@ func (t *transaction) failUnwatched(a *attempt, step int, err error) *wire.Verdi
 		return nil
 	}
 	d.noteBlocked(a.Steps, step)
-	d.long.postpone(a.Steps)
+	t.budget().postpone(a.Steps)
 	return &wire.Verdict{Kind: wire.Verdict_BUSY, Step: uint32(step + 1), Reason: "it ran out of time, and may have waited for a lock. " +
 		`The session that ends such waits has failed (see "Privileges" in docs/configuration.md): ` + d.reason(*failure)}
 }

@@ -15,7 +15,7 @@ import (
 const usableSQL = `SELECT CASE
 	WHEN NOT ` + installedSQL + ` THEN CASE WHEN has_schema_privilege(current_schema(), 'CREATE') THEN '' ELSE
 		'Sluice''s own tables do not exist, and the role may not create them; grant it CREATE on its schema, ' ||
-		'or have an administrator run internal/gateway/driver/pgdriver/schema.sql' END
+		'or have an administrator run what "sluice tools sql" prints' END
 	ELSE (SELECT 'the role needs SELECT, INSERT, UPDATE and DELETE on ' || string_agg(DISTINCT name, ', ')
 		FROM unnest('{sluice_calls,sluice_progress,sluice_verdicts}'::text[]) name,
 			unnest('{SELECT,INSERT,UPDATE,DELETE}'::text[]) privilege
@@ -131,7 +131,14 @@ func (d *Driver) checkTable(ctx context.Context, conn *pgconn.PgConn, c *catalog
 		if tool.Tier != catalog.Read && writable != "t" {
 			return misfitf("tools.%s writes to %s, but the role has neither INSERT nor UPDATE on it", name, t.name)
 		}
-		if i := slices.Index(records.Table.Columns, tool.CountedField()); i >= 0 && !t.columns[i].mayHoldIntegers() {
+		switch i := slices.Index(records.Table.Columns, tool.CountedField()); {
+		case i < 0, tool.Scale() > 0 && tool.Scale() == t.columns[i].scale():
+		case tool.Scale() > 0:
+			return t.otherScale(t.columns[i], tool.Scale())
+		case t.columns[i].scale() > 0:
+			return misfitf("tools.%s needs an integer, but the column %s has the type %s; say scale.%s = %d",
+				name, t.columns[i].quoted, t.columns[i].Declared, t.columns[i].Name, t.columns[i].scale())
+		case !t.columns[i].mayHoldIntegers():
 			return misfitf("tools.%s needs an integer, but the column %s has the type %s; keep the amount in an integer column, as cents, "+
 				"or change it with a get and a put, or with a SQL statement", name, t.columns[i].quoted, t.columns[i].Declared)
 		}

@@ -71,6 +71,8 @@ func (d *Driver) proveOn(ctx context.Context, conn *pgconn.PgConn, floor driver.
 func (d *Driver) Prove(ctx context.Context, deadline time.Time, floor driver.Floor) driver.Answer {
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
+	hasHistory := len(d.underOwnName().proofOf(floor)) > 0
+	d.hasHistory.Store(hasHistory)
 	var restored string
 	err := d.borrowBy(ctx, d.pool.Acquire, func(conn *pgconn.PgConn) error {
 		if _, err := exchange(ctx, conn, query{sql: restoredSQL, onRow: scan(&restored)}); err != nil {
@@ -97,8 +99,10 @@ func (d *Driver) Prove(ctx context.Context, deadline time.Time, floor driver.Flo
 		return d.failed(driver.Mismatch, err)
 	case err != nil:
 		return d.failed(driver.Retry, err)
-	case restored != "t" && len(d.underOwnName().proofOf(floor)) > 0:
-		return d.failed(driver.Retry, errBehind)
+	case restored != "t" && hasHistory:
+		answer := d.failed(driver.Retry, errRestoring)
+		answer.Behind = true
+		return answer
 	}
 	return driver.Answer{Kind: driver.Done}
 }

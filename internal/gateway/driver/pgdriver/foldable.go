@@ -12,6 +12,8 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgtype"
+
+	"sluice/internal/txn/record"
 )
 
 // This file says what may be folded. A write folds only if nothing in the database could tell that it was never made by
@@ -130,7 +132,7 @@ func foldingOf(ctx context.Context, conn *pgconn.PgConn, t *table) (_ *folding, 
 		return nil, err
 	}
 	if t.Triggers && f.Writes {
-		if f.loggers, err = loggersOf(ctx, conn, t); err != nil {
+		if f.loggers, err = loggersOf(ctx, conn, t, f); err != nil {
 			return nil, err
 		}
 		f.Inserts = f.Inserts && !f.InOrder // one statement would number all its rows before any of the log's
@@ -157,7 +159,7 @@ func (f *folding) narrow(t *table) {
 	for _, c := range t.columns {
 		f.free = append(f.free, f.Columns[c.Name].Free)
 	}
-	f.onlyIntegers = !slices.ContainsFunc(t.columns, func(c *column) bool { return c.integerBits() == 0 })
+	f.onlyIntegers = !slices.ContainsFunc(t.columns, func(c *column) bool { return !c.hasUnits() })
 }
 
 func (t *table) isConfigured(c *column) bool {
@@ -198,6 +200,9 @@ func (c *column) storesAsWritten(member string) bool {
 	case c.integerBits() > 0:
 		n, err := strconv.ParseInt(member, 10, c.integerBits())
 		return err == nil && (n != 0 || member == "0")
+	case c.scale() > 0:
+		n, ok := record.ParseUnits(member, c.scale())
+		return ok && -c.greatest() <= n && n <= c.greatest() && member == record.FormatUnits(n, c.scale())
 	case c.OID == pgtype.BoolOID:
 		return member == "true" || member == "false"
 	case c.OID == pgtype.UUIDOID:

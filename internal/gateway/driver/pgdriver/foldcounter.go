@@ -13,32 +13,32 @@ import (
 // manyVersions make a row a counter.
 const manyVersions = 8
 
-// findCounters follows the forecast, and leaves each counter two doubts. It must not precede a commit that rests on the forecast.
-func (f *fold) findCounters() {
+// findCounters takes a forecast's doubts, and leaves a counter two, or none if it has been read. No commit may rest on those alone.
+func findCounters(doubts []doubt) []doubt {
 	type span struct{ count, least, greatest int }
 	spans := map[*foldedRow]span{}
-	for i, d := range f.doubts {
+	for i, d := range doubts {
 		r := d.row
-		if r.now.added == nil || r.bounded < 0 || !r.in.onlyIntegers || r.in.promising != nil {
+		if r.now.added == nil || r.bounded < 0 || !r.in.onlyIntegers {
 			continue
 		}
 		s := spans[r]
-		if s.count == 0 || d.addedTo(r.bounded) < f.doubts[s.least].addedTo(r.bounded) {
+		if s.count == 0 || d.addedTo(r.bounded) < doubts[s.least].addedTo(r.bounded) {
 			s.least = i
 		}
-		if s.count == 0 || d.addedTo(r.bounded) > f.doubts[s.greatest].addedTo(r.bounded) {
+		if s.count == 0 || d.addedTo(r.bounded) > doubts[s.greatest].addedTo(r.bounded) {
 			s.greatest = i
 		}
 		s.count++
-		spans[r], r.counter = s, s.count >= manyVersions
+		spans[r], r.counter = s, r.counter || s.count >= manyVersions
 	}
-	kept := f.doubts[:0]
-	for i, d := range f.doubts {
-		if !d.row.counter || i == spans[d.row].least || i == spans[d.row].greatest {
+	kept := doubts[:0]
+	for i, d := range doubts {
+		if s, ok := spans[d.row]; !d.row.counter || ok && (i == s.least || i == s.greatest) {
 			kept = append(kept, d)
 		}
 	}
-	f.doubts = kept
+	return kept
 }
 
 // checkCounters returns the queries that evaluate the counters' versions in this database, and the other doubts.
@@ -73,6 +73,8 @@ func flawlessSQL(t *table, f *folding, inputs []string, hasKey string) string {
 		value := "r." + c.quoted
 		if i := slices.Index(t.columns, c); i >= 0 {
 			value = c.inVersion(i, "r") + "::" + c.Declared
+		} else if c.Name == t.records.Promising.HeldColumn { // as in a probe
+			value = "'0'::" + c.Declared
 		} else if !t.isConfigured(c) && !f.Columns[c.Name].Checked && !f.Columns[c.Name].Indexed {
 			continue
 		}

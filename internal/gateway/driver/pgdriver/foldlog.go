@@ -17,7 +17,7 @@ func (f *fold) logWrite(r *foldedRow, to version) error {
 	switch {
 	case !r.in.InOrder:
 		return nil
-	case r.in.part.waiter != nil: // whose time is in the past
+	case f.timeIsPast(r):
 		return errUnfoldable
 	case to.value == nil:
 		sql = r.in.sql.deleteInOrder

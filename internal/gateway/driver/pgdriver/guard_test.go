@@ -185,6 +185,40 @@ func TestTheGuardLeavesOtherProgramsAlone(t *testing.T) {
 	})
 }
 
+// The command's snapshot is taken while the promise is being opened, and it then waits for that to commit.
+func TestNoIndexThatAPromiseNeedsIsDroppedOnAnOldSnapshot(t *testing.T) {
+	const schema = `CREATE TABLE t (k text NOT NULL, n bigint NOT NULL, code int NOT NULL, nick text); INSERT INTO t VALUES ('a', 0, 0);
+		CREATE UNIQUE INDEX by_key ON t (k); CREATE UNIQUE INDEX by_code ON t (code); CREATE UNIQUE INDEX by_nick ON t (nick);
+		ALTER TABLE t REPLICA IDENTITY USING INDEX by_code`
+	drop := func(index string) func(*lab) {
+		return func(l *lab) {
+			l.startPromising(schema, collection("t", "n")+"pinned = true\n"+adding("t"))
+			session, err := l.db.Acquire(l.Context())
+			l.must(err)
+			defer session.Release()
+			run := func(sql string) error {
+				_, err := session.Exec(l.Context(), sql)
+				return err
+			}
+			l.must(run("SET default_transaction_isolation = 'repeatable read'"))
+			l.must(run("DROP INDEX CONCURRENTLY by_nick"))
+			opening := l.outsider("INSERT INTO sluice_guard.kept SELECT 'c', 1, 0 WHERE sluice_guard.admit_promise()")
+			dropped := make(chan error, 1)
+			go func() { dropped <- run("DROP INDEX CONCURRENTLY " + index) }()
+			l.await(func() bool {
+				return len(dropped) > 0 || l.db.Text(l, fmt.Sprint("SELECT cardinality(pg_blocking_pids(", session.Conn().PgConn().PID(), "))")) != "0"
+			})
+			l.must(opening.Commit(l.Context()))
+			l.wantIn(fmt.Sprint(<-dropped), "READ COMMITTED")
+			l.want("SELECT indisvalid::text FROM pg_index WHERE indexrelid = '"+index+"'::regclass", "true")
+			l.must(run("DELETE FROM sluice_guard.kept"))
+			l.must(run("RESET ALL"))
+			l.must(run("DROP INDEX CONCURRENTLY " + index))
+		}
+	}
+	runAll(t, map[string]func(*lab){"that of the key": drop("by_key"), "that of the replica identity": drop("by_code")})
+}
+
 // Every promise has an entry whose `what` is 0, and a popular row has as many. Those that have ended stay in the indexes until a vacuum.
 func TestEndedPromisesDoNotSlowTheGuard(t *testing.T) {
 	runAll(t, map[string]func(*lab){"before a vacuum": func(l *lab) {

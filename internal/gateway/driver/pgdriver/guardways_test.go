@@ -45,6 +45,19 @@ func TestNothingGetsRoundTheGuard(t *testing.T) {
 			l.pass("accepted", wire.Pass_PROMISE, 1, exclusive(l.put("t/a", `{"n":1}`)))
 			l.wantFailure("CREATE OR REPLACE FUNCTION watch() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN RAISE 'no'; END $$", "55006")
 		},
+		"the function of one partition's index is replaced": func(l *lab) {
+			const rank = "CREATE OR REPLACE FUNCTION rank_of(n int) RETURNS int IMMUTABLE LANGUAGE sql AS "
+			l.startPromising(rank+`'SELECT n'; CREATE TABLE t (k text PRIMARY KEY, n int) PARTITION BY LIST (k); CREATE TABLE a PARTITION OF t DEFAULT;
+				CREATE INDEX ON a (rank_of(n))`, collection("t", "n")+"own_keys = true\n"+vouched)
+			l.pass("accepted", wire.Pass_PROMISE, 1, exclusive(l.put("t/a", `{"n":1}`)))
+			l.wantFailure(rank+"'SELECT n / 0'", "55006")
+		},
+		"so is that of a trigger on a partition of a table that a trigger writes": func(l *lab) {
+			l.startPromising(`CREATE TABLE t (k text PRIMARY KEY, n int); CREATE TABLE audit (k text) PARTITION BY LIST (k); CREATE TABLE a PARTITION OF audit DEFAULT;`+
+				trigger("note", "BEFORE INSERT ON t", "INSERT INTO audit VALUES (new.k)")+trigger("watch", "BEFORE INSERT ON a", "NULL"), collection("t", "n")+"own_keys = true\n"+vouched)
+			l.pass("accepted", wire.Pass_PROMISE, 1, exclusive(l.put("t/a", `{"n":1}`)))
+			l.wantFailure("CREATE OR REPLACE FUNCTION watch() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN RAISE 'no'; END $$", "55006")
+		},
 		"a restore drops a key before the second pass": func(l *lab) {
 			l.startPromising(shopSchema, shopConfig)
 			put := exclusive(l.put("lines/a", `{"of":"o"}`))

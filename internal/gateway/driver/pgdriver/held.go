@@ -5,8 +5,9 @@ import (
 	"math"
 	"regexp"
 	"slices"
-	"strconv"
 	"strings"
+
+	"sluice/internal/txn/record"
 )
 
 // This file reads a table's checks, to find the one that keeps its held units, and the bounds that the others give a column.
@@ -20,14 +21,24 @@ const heldCheck = "zz_sluice_held"
 const lowestFloor = -1<<40 + 1
 
 // HeldCheck returns the clause of ALTER TABLE that adds that check. It binds only a row that has held units.
-func HeldCheck(field, held string, floor int64) string {
-	return fmt.Sprintf("ADD CONSTRAINT %s CHECK (%s = 0 OR %s - %[2]s >= %[4]d)", heldCheck, held, field, floor)
+func HeldCheck(field, held, floor string) string {
+	return fmt.Sprintf("ADD CONSTRAINT %s CHECK (%s = 0 OR %s - %[2]s >= %[4]s)", heldCheck, held, field, floor)
 }
 
 // decoration finds all that PostgreSQL adds when it prints a comparison of integers.
 var decoration = regexp.MustCompile(`::(smallint|integer|bigint|numeric)|[()'"]`)
 
-var plainBound = regexp.MustCompile(`^(\S+) ([<>])=? (-?\d+)$`)
+var plainBound = regexp.MustCompile(`^(\S+) ([<>])=? (-?\d+(?:\.\d+)?)$`)
+
+// rounding finds a cast to an integer of anything but a quoted constant. It would round a decimal.
+var rounding = regexp.MustCompile(`[^']::(smallint|integer|bigint)`)
+
+// unitsOf returns the number of a plain bound in its column's units. An integer that is too large gives the nearest.
+func unitsOf(bound []string, t *table) (units int64, ok bool) {
+	scale := t.scaleOf(bound[1])
+	units, ok = record.ParseUnits(bound[3], scale)
+	return units, ok || scale == 0 && !strings.Contains(bound[3], ".")
+}
 
 // conjuncts splits a check. A part that has an OR, a NOT or a function is not plain, so neither is its check.
 func conjuncts(check string) []string {
@@ -41,8 +52,8 @@ func (p *promising) floorIn(conjunct string) (int64, bool) {
 		return 0, true
 	}
 	text, found := strings.CutPrefix(conjunct, p.HeldField+" - "+p.HeldColumn+" >= ")
-	floor, err := strconv.ParseInt(text, 10, 64)
-	return floor, found && err == nil && isModest(floor)
+	floor, isNumber := record.ParseUnits(text, p.scale)
+	return floor, found && isNumber && isModest(floor)
 }
 
 func (p *promising) isPlain(t *table, check string) bool {
@@ -52,7 +63,12 @@ func (p *promising) isPlain(t *table, check string) bool {
 	return !slices.ContainsFunc(conjuncts(check), func(conjunct string) bool {
 		_, keeps := p.floorIn(conjunct)
 		bound := plainBound.FindStringSubmatch(conjunct)
-		return !keeps && (bound == nil || !slices.ContainsFunc(t.All, func(c *column) bool { return c.Name == bound[1] }))
+		if keeps || bound == nil {
+			return !keeps || p.scale > 0 && rounding.MatchString(check)
+		}
+		_, isWhole := unitsOf(bound, t)
+		_, unknown := t.find(bound[1:2])
+		return !isWhole || unknown != nil || t.scaleOf(bound[1]) > 0 && rounding.MatchString(check)
 	})
 }
 
@@ -78,7 +94,7 @@ func (p *promising) boundsOf(t *table, name string) bounds {
 			case bound[2] == "<":
 				b.ceiling = check.Name
 			default:
-				low, _ := strconv.ParseInt(bound[3], 10, 64) // which gives the nearest that it can
+				low, _ := unitsOf(bound, t)
 				if !strings.Contains(conjunct, ">=") && low < math.MaxInt64 {
 					low++
 				}
@@ -106,11 +122,15 @@ func (p *promising) findFloor(t *table) {
 		}
 	}
 	field, held := quote(p.HeldField), quote(p.HeldColumn)
+	heldType, spell := "bigint", func(units int64) string { return record.FormatUnits(units, p.scale) }
+	if p.scale > 0 {
+		heldType = fmt.Sprintf("numeric(20,%d)", p.scale)
+	}
 	var clauses []string
 	if found, err := t.find([]string{p.HeldColumn}); err != nil {
-		clauses = append(clauses, "ADD COLUMN "+held+" bigint NOT NULL DEFAULT 0")
-	} else if c := found[0]; c.integerBits() == 0 || !c.NotNull || !c.HasDefault || c.Domain {
-		clauses = append(clauses, fmt.Sprintf("ALTER %s TYPE bigint, ALTER %[1]s SET NOT NULL, ALTER %[1]s SET DEFAULT 0", held))
+		clauses = append(clauses, "ADD COLUMN "+held+" "+heldType+" NOT NULL DEFAULT 0")
+	} else if c := found[0]; !c.hasUnits() || c.scale() != p.scale || !c.NotNull || !c.HasDefault || c.Domain {
+		clauses = append(clauses, fmt.Sprintf("ALTER %s TYPE %s, ALTER %[1]s SET NOT NULL, ALTER %[1]s SET DEFAULT 0", held, heldType))
 	} else {
 		p.held = c
 	}
@@ -122,17 +142,17 @@ func (p *promising) findFloor(t *table) {
 	if low == math.MinInt64 {
 		wanted = max(p.LeastMin, lowestFloor)
 	}
-	replaced = append(replaced, HeldCheck(field, held, wanted))
-	if p.held != nil && p.held.integerBits() < 64 && wanted < math.MinInt16 {
-		replaced = slices.Insert(replaced, 0, "ALTER "+held+" TYPE bigint")
+	replaced = append(replaced, HeldCheck(field, held, spell(wanted)))
+	if p.held != nil && p.held.greatest() < 1<<59 && wanted < math.MinInt16 {
+		replaced = slices.Insert(replaced, 0, "ALTER "+held+" TYPE "+heldType)
 	}
 	if len(floors) == 0 || p.floor < low {
 		clauses = append(clauses, replaced...)
 	} else if low == math.MinInt64 && wanted < min(p.floor, 0) {
-		p.outdated = append(p.outdated, fmt.Sprintf("a tool may take the column %s below %d, where no units can be held; run: ALTER TABLE %s %s;",
-			field, p.floor, t.Qualified, strings.Join(replaced, ", ")))
+		p.outdated = append(p.outdated, fmt.Sprintf("a tool may take the column %s below %s, where no units can be held; run: ALTER TABLE %s %s;",
+			field, spell(p.floor), t.Qualified, strings.Join(replaced, ", ")))
 	} else if !isOwn {
-		replaced[len(replaced)-1] = HeldCheck(field, held, p.floor)
+		replaced[len(replaced)-1] = HeldCheck(field, held, spell(p.floor))
 		p.outdated = append(p.outdated, "a write that needs its held units is refused, where it should wait; run: ALTER TABLE "+t.Qualified+" "+
 			strings.Join(replaced, ", ")+";")
 	}
@@ -152,7 +172,7 @@ func (p *promising) withoutHeld(name, check string) []string {
 	var kept []string
 	for _, conjunct := range conjuncts(check) {
 		if floor, keeps := p.floorIn(conjunct); keeps {
-			kept = append(kept, fmt.Sprintf("%s >= %d", quote(p.HeldField), floor))
+			kept = append(kept, fmt.Sprintf("%s >= %s", quote(p.HeldField), record.FormatUnits(floor, p.scale)))
 		} else if column, bound, _ := strings.Cut(conjunct, " "); column != p.HeldColumn {
 			kept = append(kept, quote(column)+" "+bound)
 		}

@@ -46,6 +46,8 @@ type host struct {
 	role    atomic.Value             // as which it has last answered (roles.go)
 	noted   atomic.Pointer[sighting] // of its original row, or nil
 	standby atomic.Pointer[standby]  // that it has last led to, or nil
+	unheard atomic.Bool              // it was silent when it was last tended
+	listener
 }
 
 // hostState is a connection to a host, and what it last said.
@@ -102,6 +104,7 @@ func (p *primary) listHosts() (hosts []*host) {
 			return other.Host != listed.Host || other.Port != listed.Port
 		}))
 		h.turn <- &hostState{}
+		h.tell("", 0)
 		hosts = append(hosts, h)
 	}
 	return hosts
@@ -122,13 +125,13 @@ func (p *primary) awaitHost(ctx context.Context, h *host, present server, flushe
 
 // askHost spares a standby the question if it is known to have received so much. With a flushed of 0 it always asks.
 func (p *primary) askHost(ctx context.Context, h *host, present server, flushed uint64) standing {
-	var s *hostState
-	select {
-	case s = <-h.turn:
-		defer func() { h.turn <- s }()
-	case <-ctx.Done():
+	s, hasIt := h.takeTurn(ctx, present, flushed)
+	if hasIt {
+		return following
+	} else if s == nil {
 		return silent
 	}
+	defer func() { h.turn <- s }()
 	if flushed > 0 && s.follows == present.started && s.received >= flushed {
 		return following
 	}
@@ -217,6 +220,7 @@ func (p *primary) tendHost(ctx context.Context, h *host) {
 			dialed = time.Now()
 		}
 		found := p.askHost(ctx, h, present, 0)
+		h.unheard.Store(found == silent)
 		standbys := p.rowsOfStandbys(present)
 		if roles := fmt.Sprint(present.started, standbys); found != itself {
 			noted = ""

@@ -4,10 +4,8 @@ package pgdriver_test
 
 import (
 	"fmt"
-	"strconv"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"testing"
 
 	"sluice/internal/gateway/driver"
@@ -31,7 +29,7 @@ func testJointFaults(t *testing.T) {
 	t.Parallel()
 	crash := func(service string) func(*jointTrial) {
 		return func(trial *jointTrial) {
-			trial.crash(trial.all[service])
+			trial.all[service].Crash(trial)
 			trial.goOn()
 		}
 	}
@@ -120,19 +118,6 @@ func (trial *jointTrial) wantOutcome() {
 	trial.Helper()
 	trial.first.wantStock("s", "a,109;b,101")
 	trial.first.wantStock("p", "a,101;b,101;c,8")
-}
-
-// crash kills one of the server's processes, at which it ends the others and recovers from its log.
-func (trial *jointTrial) crash(db *pgtest.Database) {
-	const checkpointerSQL = "SELECT pid FROM pg_stat_activity WHERE backend_type = 'checkpointer'"
-	pid, err := strconv.Atoi(db.Text(trial, checkpointerSQL))
-	trial.first.must(err)
-	trial.first.must(syscall.Kill(pid, syscall.SIGKILL))
-	trial.first.await(func() bool {
-		var next int
-		return db.QueryRow(trial.Context(), checkpointerSQL).Scan(&next) == nil && next != pid
-	})
-	db.Reset()
 }
 
 func (trial *jointTrial) goOn() {

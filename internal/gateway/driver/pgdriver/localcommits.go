@@ -1,10 +1,8 @@
 package pgdriver
 
 import (
-	"context"
 	"errors"
 	"slices"
-	"sync/atomic"
 )
 
 // With a synchronous standby, a commit waits for that standby twice: the server does, and then the driver asks (standbys.go).
@@ -12,7 +10,7 @@ import (
 //
 //   - A subordinate prepares and commits on the primary's disk alone. The driver's wait follows both, as ever. Nobody sees a prepared
 //     transaction, and one that a failover takes back to that state is committed again.
-//   - The coordinator's COMMIT stays synchronous, or other programs could see what a failover then takes away. The driver asks while that is under way.
+//   - The coordinator's COMMIT stays synchronous, or other programs could see what a failover then takes away. The driver listens while that is under way (listen.go).
 
 const (
 	// localSessionSQL leaves remote_apply alone, which lets readers on a standby see a commit.
@@ -61,19 +59,4 @@ func (p *part) durability() []query {
 		return []query{{sql: resetLocalSQL}, {sql: durableSessionSQL}}
 	}
 	return []query{{sql: durableSessionSQL}}
-}
-
-// askMeanwhile keeps asking the standbys until stop is called. One of those answers has a synchronous commit by the time that it returns, or soon after.
-func (p *primary) askMeanwhile(ctx context.Context, present server) (stop func()) {
-	var stopped atomic.Bool
-	for _, h := range p.hosts {
-		if h.isStandbyOf(present) {
-			go func() {
-				// The last question outlasts the request, whose end would cost the host its connection.
-				for pause(ctx, firstHostPause) && !stopped.Load() && p.askHost(context.WithoutCancel(ctx), h, present, 0) == following {
-				}
-			}()
-		}
-	}
-	return func() { stopped.Store(true) }
 }

@@ -16,7 +16,8 @@ import (
 
 // A logger is a trigger that only inserts what it is given into other tables, as for an audit trail or an outbox. It reads no table,
 // catches no error and leaves nothing in its session. So it cannot tell a fold from single statements, provided that it sees every
-// write in order (foldlog.go). As everywhere in a fold, each test lists what is known to be harmless.
+// write in order (foldlog.go). So it is with a trigger that only puts the time in a column such as updated_at, which no verdict depends on.
+// As everywhere in a fold, each test lists what is known to be harmless.
 
 const (
 	loggerFunctions = `now transaction_timestamp clock_timestamp txid_current pg_current_xact_id gen_random_uuid concat
@@ -32,6 +33,9 @@ var (
 	// loggerToken matches the start of an insert, whose table is the first group; or a field; or a word, which is the second; or else what means nothing by itself.
 	loggerToken = regexp.MustCompile(strings.ReplaceAll(`(?i)^(?:insert\s+into\s+(?:NAME\.)?(NAME)\s*(?:\(\s*NAME(?:\s*,\s*NAME)*\s*\)\s*)?\bvalues\b`+
 		`|(?:new|old)\.(?:NAME|\*)|is\s+(?:not\s+)?distinct\s+from\b|([a-z_]\w*)|--[^\r\n]*|'[^'\\]*'|\d+\b|[\s(),;:=<>!+|-])`, "NAME", identifierPattern))
+	// timeSetter matches all of such a trigger's source. The group is its column.
+	timeSetter = regexp.MustCompile(`(?i)^\s*begin\s+new\.(` + identifierPattern + `)\s*:?=\s*(?:current_timestamp|(?:now|(?:transaction|clock)_timestamp)\(\))\s*;` +
+		`\s*return\s+(?:new|coalesce\(new,\s*old\))\s*;\s*end\s*;?\s*$`)
 )
 
 // logsOf returns the names, without their schemas, of the tables into which a PL/pgSQL function inserts. It is not ok unless that is a logger.
@@ -41,14 +45,19 @@ func logsOf(source string) (logs []string, ok bool) {
 		switch {
 		case token == nil, token[2] != "" && !slices.Contains(loggerWords, strings.ToLower(token[2])):
 			return nil, false
-		case strings.HasPrefix(token[1], `"`):
-			logs = append(logs, strings.Trim(token[1], `"`))
 		case token[1] != "":
-			logs = append(logs, strings.ToLower(token[1]))
+			logs = append(logs, unquoted(token[1]))
 		}
 		source = source[len(token[0]):]
 	}
 	return logs, true
+}
+
+func unquoted(identifier string) string {
+	if strings.HasPrefix(identifier, `"`) {
+		return strings.Trim(identifier, `"`)
+	}
+	return strings.ToLower(identifier)
 }
 
 // In these, $1 names a table and $2 has the names of its logs. Every schema's table of such a name counts, so no search path matters.
@@ -68,7 +77,8 @@ const (
 
 	// loggersSQL returns a loggers struct in JSON.
 	loggersSQL = `SELECT json_build_object('Stamp', ` + loggersStampSQL + `, 'Sources', ARRAY(SELECT prosrc ` + writeTriggersSQL + ` ORDER BY tgname),
-		'FollowEachRow', NOT EXISTS (SELECT ` + writeTriggersSQL + ` AND (tgtype & 3 <> 1 OR tgdeferrable OR tgattr::text <> '')),
+		'FollowEachRow', NOT EXISTS (SELECT ` + writeTriggersSQL + ` AND (tgtype & 1 = 0 OR tgdeferrable OR tgattr::text <> '')),
+		'Before', ARRAY(SELECT prosrc ` + writeTriggersSQL + ` AND tgtype & 2 <> 0),
 		'Harmless', NOT ` + loggerOverloadsSQL + ` AND NOT EXISTS (SELECT ` + writeTriggersSQL + `
 				AND prolang NOT IN (SELECT oid FROM pg_language WHERE lanname = 'plpgsql'))
 			AND NOT EXISTS (SELECT ` + logsSQL + ` AND (relkind <> 'r' OR relispartition OR relhastriggers OR relhasrules OR relrowsecurity
@@ -85,18 +95,29 @@ const (
 type loggers struct {
 	Stamp         string
 	Sources       []string
-	Harmless      bool // apart from what the sources say
-	FollowEachRow bool // whichever columns are assigned
+	Before        []string // those that may change the row
+	Harmless      bool     // apart from what the sources say
+	FollowEachRow bool     // whichever columns are assigned
 
 	logs   []string
 	params [][]byte
 }
 
-// loggersOf returns nil unless all of a table's triggers are loggers.
-func loggersOf(ctx context.Context, conn *pgconn.PgConn, t *table) (*loggers, error) {
+// loggersOf returns nil unless all of a table's triggers are loggers, or only set the time.
+func loggersOf(ctx context.Context, conn *pgconn.PgConn, t *table, f *folding) (*loggers, error) {
 	l, err := confinedTriggersOf(ctx, conn, t)
 	if l == nil || !l.FollowEachRow {
 		return nil, err
+	}
+	for _, source := range l.Before {
+		match := timeSetter.FindStringSubmatch(source)
+		if match == nil {
+			return nil, nil
+		}
+		name := unquoted(match[1])
+		if c := f.Columns[name]; !c.Free || c.Checked || slices.Contains(t.records.Table.Columns, name) || slices.Contains(t.records.Table.Key, name) {
+			return nil, nil
+		}
 	}
 	return l, nil
 }

@@ -26,26 +26,31 @@ const logSchema = stockSchema + "CREATE TABLE log (k text PRIMARY KEY DEFAULT ge
 
 func logging(body string) string { return trigger("log", "AFTER UPDATE ON stock", body) }
 
-var logger = logging("INSERT INTO log (n) VALUES (new.n)")
+var (
+	logger = logging("INSERT INTO log (n) VALUES (new.n)")
+	touch  = trigger("touch", "BEFORE UPDATE ON stock", "new.at := now()")
+)
 
 func TestOnlyLoggersFold(t *testing.T) {
 	checks := map[string]func(*lab){}
 	for name, schema := range map[string]string{
-		"a query":                 logging("INSERT INTO log (n) VALUES ((SELECT sum(n) FROM stock))"),
-		"a function":              logging("INSERT INTO log (n) VALUES (total())"),
-		"an overload":             logging("INSERT INTO log (n) VALUES (now(1))") + "CREATE FUNCTION now(int) RETURNS int RETURN total()",
-		"an update":               logging("UPDATE log SET n = new.n"),
-		"a schema called old":     logging("INSERT INTO log (n) VALUES (old.total())") + "CREATE SCHEMA old; ALTER FUNCTION total SET SCHEMA old",
-		"a handler":               logging("BEGIN INSERT INTO log (n) VALUES (1); EXCEPTION WHEN others THEN END"),
-		"a collection":            logging("INSERT INTO public.\"stock\" VALUES (new.n, 1)"),
-		"a trigger before":        trigger("log", "BEFORE UPDATE ON stock", "new.n = 1"),
-		"a trigger of one column": trigger("log", "AFTER UPDATE OF n ON stock", "NULL"),
-		"a statement's trigger":   logger + "CREATE TRIGGER once AFTER UPDATE ON stock EXECUTE FUNCTION log()",
-		"a condition":             logger + "CREATE TRIGGER maybe AFTER UPDATE ON stock FOR EACH ROW WHEN (total() > 0) EXECUTE FUNCTION log()",
-		"a log's default":         logger + "ALTER TABLE log ADD total int DEFAULT total()",
-		"a log's check":           logger + "ALTER TABLE log ADD CHECK (total() > 0)",
-		"a log's domain":          logger + "CREATE DOMAIN amount int CHECK (total() > 0); ALTER TABLE log ALTER n TYPE amount",
-		"a log's trigger":         logger + trigger("more", "AFTER INSERT ON log", "NULL"),
+		"a query":             logging("INSERT INTO log (n) VALUES ((SELECT sum(n) FROM stock))"),
+		"a function":          logging("INSERT INTO log (n) VALUES (total())"),
+		"an overload":         logging("INSERT INTO log (n) VALUES (now(1))") + "CREATE FUNCTION now(int) RETURNS int RETURN total()",
+		"an update":           logging("UPDATE log SET n = new.n"),
+		"a schema called old": logging("INSERT INTO log (n) VALUES (old.total())") + "CREATE SCHEMA old; ALTER FUNCTION total SET SCHEMA old",
+		"a handler":           logging("BEGIN INSERT INTO log (n) VALUES (1); EXCEPTION WHEN others THEN END"),
+		"a collection":        logging("INSERT INTO public.\"stock\" VALUES (new.n, 1)"),
+		"a trigger before":    trigger("log", "BEFORE UPDATE ON stock", "new.n = 1"),
+		"the time in a column that a check tests": "ALTER TABLE stock ADD at timestamptz CHECK (at IS NOT NULL OR n < 101);" + touch,
+		"the time, and more":                      "ALTER TABLE stock ADD at timestamptz;" + trigger("log", "BEFORE UPDATE ON stock", "new.at := now(); new.n = 1"),
+		"a trigger of one column":                 trigger("log", "AFTER UPDATE OF n ON stock", "NULL"),
+		"a statement's trigger":                   logger + "CREATE TRIGGER once AFTER UPDATE ON stock EXECUTE FUNCTION log()",
+		"a condition":                             logger + "CREATE TRIGGER maybe AFTER UPDATE ON stock FOR EACH ROW WHEN (total() > 0) EXECUTE FUNCTION log()",
+		"a log's default":                         logger + "ALTER TABLE log ADD total int DEFAULT total()",
+		"a log's check":                           logger + "ALTER TABLE log ADD CHECK (total() > 0)",
+		"a log's domain":                          logger + "CREATE DOMAIN amount int CHECK (total() > 0); ALTER TABLE log ALTER n TYPE amount",
+		"a log's trigger":                         logger + trigger("more", "AFTER INSERT ON log", "NULL"),
 	} {
 		checks["not with "+name] = func(l *lab) {
 			l.start(logSchema+schema, stockConfig)
@@ -88,6 +93,13 @@ func TestOnlyLoggersFold(t *testing.T) {
 		}
 		l.want("SELECT n FROM log", "101")
 	})
+	checks["and so does a trigger that sets the time"] = folding("ALTER TABLE stock ADD at timestamptz;"+touch, func(l *lab, _ []steps) {
+		l.want("SELECT k FROM stock WHERE at IS NOT NULL", "a")
+	})
+	checks["but not in a configured column"] = func(l *lab) {
+		l.start(logSchema+"ALTER TABLE stock ADD at timestamptz;"+touch, collection("stock", "n", "at"))
+		l.wantVerdicts(l.fold(steps{l.add("stock/a", 1)}), "")
+	}
 	checks["a later delete hides no duplicate"] = func(l *lab) {
 		l.start(logSchema+"UPDATE stock SET n = 7 WHERE k = 'b'; ALTER TABLE stock ADD UNIQUE (n) INITIALLY DEFERRED;"+logger, stockConfig)
 		l.decide("refused accepted", steps{l.put("stock/c", `{"n":7}`)}, steps{l.delete("stock/b")})
@@ -103,5 +115,27 @@ func TestOnlyLoggersFold(t *testing.T) {
 			$$ BEGIN UPDATE stock SET n = 7 WHERE k = 'b' AND new.k = 'a'; RETURN NULL; END $$`)
 		l.wantIn(rehearse(), `{"n":7}`)
 	})
+	runFolded(t, checks)
+}
+
+func TestPassesFoldBesideLoggers(t *testing.T) {
+	checks := map[string]func(*lab){}
+	for name, c := range map[string]struct{ rule, want string }{
+		"both do": {"true", "accepted accepted"},
+		"a log that would refuse the take refuses its promise": {"n <> 97", "refused accepted"},
+		"and so does one that would refuse the end of a hold":  {"change >= 0", "refused refused"},
+	} {
+		checks[name] = func(l *lab) {
+			l.startPromising(logSchema+"ALTER TABLE stock ADD at timestamptz, ADD held int NOT NULL DEFAULT 0; ALTER TABLE log ADD change int, ADD CHECK ("+c.rule+");"+
+				touch+logging("INSERT INTO log (n, change) VALUES (new.n, new.held - old.held)"), collection("stock", "n")+heldUnits+vouched+adding("stock"))
+			both := func(kind wire.Pass_Kind) []*wire.Verdict {
+				return l.passes(pass(kind, 1, shared(l.add("stock/a", -3))), pass(kind, 2, shared(l.add("stock/a", -4))))
+			}
+			if l.wantVerdicts(both(wire.Pass_PROMISE), c.want); c.rule == "true" {
+				l.wantVerdicts(both(wire.Pass_APPLY), c.want)
+				l.want("SELECT n || '/' || change FROM log ORDER BY n DESC, change DESC", "100/7;100/-7;97/0;93/0") // one by one, each hold would be logged
+			}
+		}
+	}
 	runFolded(t, checks)
 }

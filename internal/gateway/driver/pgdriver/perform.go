@@ -80,7 +80,7 @@ func (s *script) run(ctx context.Context) (ending, error) {
 		return ending{}, err
 	}
 	t.notifiers.heard = false
-	s.watch.charge(&t.driver.long, s.groups())
+	s.watch.charge(t.budget(), s.groups())
 	if err == nil {
 		return ending{entry: len(s.entries)}, nil
 	}

@@ -31,14 +31,14 @@ var (
 )
 
 func heldVerdict(step int) *wire.Verdict {
-	return &wire.Verdict{Kind: wire.Verdict_BUSY, Step: uint32(step + 1), Reason: errHeld.Error()}
+	return &wire.Verdict{Kind: wire.Verdict_BUSY, Readiness: wire.Readiness_HELD, Step: uint32(step + 1), Reason: errHeld.Error()}
 }
 
 func (t *table) mayBeHeld() bool { return t.records.Promising.HeldColumn != "" }
 
-// checkHeld is given a step that has got its answer from a row, the value that it leaves, and the units that others hold.
+// checkHeld is given a step that has got its answer from a row, the number that it leaves in its field, and the units that others hold.
 // It fails unless the step would get that answer without those units too. The log keeps other writes from a promised row, so only orphans can meet those.
-func (p *promising) checkHeld(op *wire.Op, after []byte, held int64) error {
+func (p *promising) checkHeld(op *wire.Op, n, held int64) error {
 	switch {
 	case held <= 0, p.held == nil, op.Kind == wire.Op_GET, op.Refused:
 		return nil
@@ -47,7 +47,6 @@ func (p *promising) checkHeld(op *wire.Op, after []byte, held int64) error {
 	case op.Field != p.HeldField:
 		return nil
 	}
-	n, _ := record.Number(after, op.Field)
 	if least := p.least(op); n < least || uint64(n-least) < uint64(held) {
 		return errHeld
 	}
@@ -97,12 +96,24 @@ func pinsOf(intent *driver.Intent, rows []promisedRow) (pins []pin, at int, err 
 	return pins, 0, nil
 }
 
-// share holds the fewest units that give the steps their answers, whichever other promises are applied first.
+// pinFor holds the fewest units that give the steps their answers, whichever other promises are applied first.
+func (r promisedRow) pinFor(steps []driver.Step, rows []promisedRow) pin {
+	p, added := pin{step: r.firstStep}, int64(0)
+	for i := range steps {
+		if op := steps[i].Op; rows[i].usage == r.usage && op.Field == r.HeldField {
+			added += op.Delta
+			p.held = max(p.held, r.least(op)-r.floor-added)
+		}
+	}
+	return p
+}
+
+// share returns that pin, if the row can have it.
 func (r promisedRow) share(steps []driver.Step, rows []promisedRow) (pin, error) {
 	if r.before == nil {
 		return pin{}, errStale
 	}
-	p, added := pin{step: r.firstStep}, map[string]int64{}
+	p, added := r.pinFor(steps, rows), map[string]int64{}
 	for i, step := range steps {
 		op := step.Op
 		if rows[i].usage != r.usage {
@@ -112,18 +123,15 @@ func (r promisedRow) share(steps []driver.Step, rows []promisedRow) (pin, error)
 			return pin{}, notLatef("the amount for %s is too large", r.resource())
 		}
 		added[op.Field] += op.Delta
-		n, _ := record.Number(r.before, op.Field)
+		n, _ := record.Operand(r.before, op)
 		if err := r.checkShared(op.Field, n, added[op.Field]); err != nil {
 			return pin{}, err
 		}
-		if r.mayTakeRoom(op, r.before) { // or two applies that take and give back could each wait for the other's pin
+		if r.mayTakeRoom(op, n) { // or two applies that take and give back could each wait for the other's pin
 			return pin{}, r.refuse(mayOverflow(op.Field))
 		}
-		if op.Field == r.HeldField {
-			p.held = max(p.held, r.least(op)-r.floor-added[op.Field])
-			if p.held > 0 && n < r.floor+p.held {
-				return pin{}, r.refuse(fmt.Sprintf("%s has too few units, since none below %d can be held", r.resource(), r.floor))
-			}
+		if op.Field == r.HeldField && p.held > 0 && n < r.floor+p.held {
+			return pin{}, r.refuse(fmt.Sprintf("%s has too few units, since none below %s can be held", r.resource(), record.FormatUnits(r.floor, op.Scale)))
 		}
 	}
 	return p, nil

@@ -37,6 +37,7 @@ var drawnFeatures = []string{
 	trigger("audit_@", "AFTER INSERT OR UPDATE ON @", "INSERT INTO log VALUES (new.k)"),
 	"CREATE TABLE @_copy (LIKE @);" + trigger("copy_@", "AFTER INSERT ON @", "INSERT INTO @_copy SELECT new.*"),
 	trigger("skip_@", "BEFORE UPDATE ON @", "IF (new.n, new.m, new.h) = (old.n, old.m, old.h) THEN RETURN NULL; END IF"),
+	"ALTER TABLE @ ADD touched timestamptz;" + trigger("touch_@", "BEFORE INSERT OR UPDATE ON @", "new.touched := now()"),
 	trigger("price_@", "BEFORE INSERT ON @", "new.m := (TABLE prices)"),
 }
 
@@ -102,13 +103,15 @@ func (l *lab) playDrawn(dice *rand.Rand) (story []string) {
 		}
 		verdicts := l.passes(promises...)
 		for i, v := range verdicts {
-			if v.Readiness == wire.Readiness_NEEDED && makePutsEarly(&promises[i], &prepared[i]) { // as its gateway would
+			movedEarly := v.Readiness == wire.Readiness_NEEDED
+			if movedEarly && makePutsEarly(&promises[i], &prepared[i]) { // as its gateway would
 				v = l.passes(promises[i])[0]
 			}
 			if v.Kind == wire.Verdict_ACCEPTED && prepared[i] != nil {
 				v = l.tryToPrepare(promises[i].Pass.Promise, prepared[i]...)
 			}
-			if v.Readiness == wire.Readiness_NEEDED { // which a fold may find out before a refusal that the stepper finds first
+			// A fold may find that out before a refusal that the stepper finds first, and the preparation may then wait for a rival before it is refused.
+			if v.Readiness == wire.Readiness_NEEDED || movedEarly && v.Kind == wire.Verdict_BUSY {
 				v.Kind = wire.Verdict_REFUSED
 			}
 			if story = append(story, v.Kind.String()); v.Kind == wire.Verdict_ACCEPTED {

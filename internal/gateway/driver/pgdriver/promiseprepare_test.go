@@ -30,10 +30,21 @@ func (l *lab) prepare(want string, promise uint64, all ...driver.Step) *wire.Ver
 }
 
 func (l *lab) tryToPrepare(promise uint64, all ...driver.Step) *wire.Verdict {
-	books := l.driver
-	l.Cleanup(func() { _, _ = books.ReleasePromises(context.Background(), 0) }) // for the server's other tests
+	return l.prepareBeside(driver.OtherDatabases, promise, all...)
+}
+
+func (l *lab) prepareBeside(rest driver.Rest, promise uint64, all ...driver.Step) *wire.Verdict {
+	l.Cleanup(func() { l.rollBackPrepared() }) // for the server's other tests
 	intent := pass(wire.Pass_PROMISE, promise, all...)
-	return l.driver.Prepare(l.Context(), soon(), &intent, true)
+	return l.driver.Prepare(l.Context(), soon(), &intent, driver.Floor{}, rest)
+}
+
+func (l *lab) rollBackPrepared() {
+	var names []string
+	_ = l.db.QueryRow(context.Background(), "SELECT array_agg(gid) FROM pg_prepared_xacts WHERE database = current_database()").Scan(&names) // it may be down
+	for _, name := range names {
+		_, _ = l.db.Exec(context.Background(), "ROLLBACK PREPARED '"+name+"'")
+	}
 }
 
 func secondPass(kind wire.Pass_Kind, promise uint64, late, earlySteps steps) driver.Intent {
@@ -99,6 +110,16 @@ func TestEarlyWrites(t *testing.T) {
 			l.want("SELECT string_agg(k, ' ' ORDER BY k) FROM customers", "ann cy")
 			l.want("SELECT count(*) FROM sluice_verdicts WHERE lane = 'unapplied'", "0")
 		},
+		"a server that lacks a confirmed commit neither makes them nor vouches for them": func(l *lab) {
+			writes := l.startInvoicing()
+			intent, lost := pass(wire.Pass_PROMISE, 1, writes...), driver.Floor{Lanes: map[string]uint64{"cluster/s/1": 1}}
+			for _, prepared := range []string{"", "writes"} {
+				v := l.driver.Prepare(l.Context(), soon(), &intent, lost, driver.NothingElse)
+				l.wantIn(l.wantVerdicts([]*wire.Verdict{v}, "busy")[0].Reason, "lacks commits")
+				l.want(preparedKinds, prepared)
+				l.prepare("accepted", 1, writes...)
+			}
+		},
 		"what the database would refuse is refused before the call": func(l *lab) {
 			l.startInvoicing(statement("tell", "bufferable", "NOTIFY everybody", ""))
 			l.wantIn(l.prepare("refused", 1, l.call("unbalanced", `{}`)).Reason, "does not balance")
@@ -134,7 +155,7 @@ func TestEarlyWrites(t *testing.T) {
 			writes, take := l.startInvoicing(), steps{shared(l.add("stock/a", -1))}
 			l.pass("accepted", wire.Pass_PROMISE, 1, take...)
 			l.prepare("accepted", 1, writes...)
-			released, err := l.driver.ReleasePromises(l.Context(), 0)
+			released, _, err := l.driver.ReleasePromises(l.Context(), 0)
 			l.must(err)
 			if v := l.end("busy", wire.Pass_APPLY, 1, take, writes); len(released) != 1 || v.Readiness != wire.Readiness_GONE {
 				l.Fatalf("%v were released, and the apply got %v", released, v)
@@ -158,9 +179,41 @@ func TestEarlyWrites(t *testing.T) {
 			l.db.Run(l, "ROLLBACK PREPARED '"+name+"'")
 			time.Sleep(500 * time.Millisecond)
 			l.prepare("accepted", 1, writes...) // so those are younger than the read locks
-			_, err := l.driver.ReleasePromises(l.Context(), 500*time.Millisecond)
+			_, _, err := l.driver.ReleasePromises(l.Context(), 500*time.Millisecond)
 			l.must(err)
 			l.want(preparedKinds, "")
+		},
+		"a release spares the read locks of an apply that has begun": func(l *lab) {
+			l.startPromising(shopSchema, shopConfig)
+			read, take := steps{l.get("customers/bob")}, steps{shared(l.add("stock/a", -1))}
+			l.pass("accepted", wire.Pass_PROMISE, 1, take...)
+			l.prepare("accepted", 1, read...)
+			other, err := l.db.Begin(l.Context())
+			l.must(err)
+			defer other.Rollback(l.Context())
+			_, err = other.Exec(l.Context(), "SELECT FROM stock WHERE k = 'a' FOR UPDATE")
+			l.must(err)
+			l.end("busy", wire.Pass_APPLY, 1, take, read)
+			if released, spared, err := l.driver.ReleasePromises(l.Context(), 0); err != nil || len(released) != 0 || len(spared) != 1 {
+				l.Fatalf("%v were released and %v spared: %v", released, spared, err)
+			}
+			l.wantBlocked("DELETE FROM customers WHERE k = 'bob'")
+			l.must(other.Rollback(l.Context()))
+			l.awaitApply(1, take, read)
+			l.awaitNothingPrepared()
+			l.driver.EndLeftovers(l.Context(), soon(), "c", &wire.PromiseList{EndedBefore: 2})
+			l.want("SELECT count(*) FROM sluice_verdicts WHERE kind = 'CLAIM'", "0")
+		},
+		"an apply does not rely on read locks that a release is about to end": func(l *lab) {
+			l.startPromising(shopSchema, shopConfig)
+			read := steps{l.get("customers/bob")}
+			l.prepare("accepted", 1, read...)
+			release, err := l.db.Begin(l.Context())
+			l.must(err)
+			defer release.Rollback(l.Context())
+			_, err = release.Exec(l.Context(), "SELECT pg_advisory_xact_lock(hashtextextended('sluice-promise 1 c', 0))")
+			l.must(err)
+			l.end("busy", wire.Pass_APPLY, 1, nil, read)
 		},
 		"a sweep ends only what the log names": func(l *lab) {
 			l.startPromising(shopSchema, shopConfig)
@@ -183,7 +236,7 @@ func TestEarlyWrites(t *testing.T) {
 			other := l.outsider("SELECT FROM stock FOR UPDATE")
 			l.end("busy", wire.Pass_APPLY, 1, take, writes)
 			l.want(invoiced, "1 2")
-			l.wantIn(l.one("busy", l.read("look")).Reason, "late ones are yet to be made")
+			l.wantIn(l.one("busy", l.read("look")).Reason, "others are yet to be made")
 			if _, answer := l.driver.OpenView(l.Context(), shortly()); answer.Kind != driver.Retry {
 				l.Fatalf("a snapshot got %+v", answer)
 			}
@@ -221,6 +274,16 @@ func (l *lab) awaitApply(promise uint64, late, earlySteps steps) {
 		return verdicts[0].Kind != wire.Verdict_BUSY
 	})
 	l.wantVerdicts(verdicts, "accepted")
+}
+
+func TestSlowPreparationsAreNotRationed(t *testing.T) {
+	t.Parallel()
+	l := newLab(t, pgtest.Start(t))
+	l.start(shopSchema, shopConfig+statement("dawdle", "bufferable", "SELECT pg_sleep(0.15)", ""))
+	for promise := range uint64(8) {
+		l.one("accepted", l.add("revenue/all", 1)) // which is the quickest kind
+		l.prepare("accepted", promise+1, l.call("dawdle", `{}`))
+	}
 }
 
 func TestAServerThatCannotPrepareParksAPromise(t *testing.T) {
@@ -277,6 +340,64 @@ func (l *lab) meanwhile(sql string) (result func() string) {
 		return l.db.Text(l, fmt.Sprint("SELECT count(*) FROM pg_locks WHERE NOT granted AND pid = ", tx.Conn().PgConn().PID())) == "1"
 	})
 	return func() string { return fmt.Sprint(<-ended) }
+}
+
+func TestNoWriteOutlastsTheLockOnWhatWasRead(t *testing.T) {
+	const get, look, take = "get", "look", "take"
+	checks := map[string]func(*lab){}
+	for _, c := range []struct {
+		read, sql string
+		holds     bool
+	}{
+		{get, "INSERT INTO orders SELECT 'o', k FROM customers WHERE k = 'ann' FOR UPDATE", true},
+		{get, "INSERT INTO orders SELECT 'o', k FROM customers WHERE k = 'ann' FOR NO KEY UPDATE", true},
+		{get, "UPDATE customers SET name = 'x'", true},
+		{get, "DELETE FROM customers", true},
+		{get, "put", true},
+		{look, "INSERT INTO customers VALUES ('cy')", true},
+		{take, "INSERT INTO bans VALUES ('cy')", true},
+		{get, "INSERT INTO orders VALUES ('o', 'ann')", false},
+		{get, "UPDATE customers SET name = 'x' WHERE k = 'bob'", false},
+		{look, "INSERT INTO orders SELECT 'o', k FROM customers WHERE k = 'ann' FOR UPDATE", false},
+	} {
+		checks[c.read+" and "+c.sql] = func(l *lab) {
+			l.startPromising(readSchema, shopConfig+promisableRead("TABLE names")+statement("write", "bufferable", strings.Replace(c.sql, "put", "SELECT", 1), ""))
+			all := steps{map[string]driver.Step{get: l.get("customers/ann"), look: l.read("look"), take: l.add("stock/b", -1)}[c.read], l.call("write", `{}`)}
+			if c.read == take {
+				all[0].Op.Min = new(int64)
+			} else if c.sql == "put" {
+				all[1] = l.put("customers/ann", `{"name":"x"}`)
+			}
+			if v := l.prepareBeside(driver.LateWrites, 1, all...); (v.Readiness == wire.Readiness_LATE_FIRST) != c.holds {
+				l.Fatalf("beside late writes it got %v", v)
+			} else if !c.holds {
+				l.want(preparedKinds, "reads writes")
+				return
+			}
+			l.want(preparedKinds, "")
+			l.prepare("accepted", 2, all...)
+			l.wantIn(l.db.Text(l, preparedKinds), "writes-last")
+			l.end("accepted", wire.Pass_APPLY, 2, nil, all)
+			l.awaitNothingPrepared()
+		}
+	}
+	runAll(t, checks)
+}
+
+// That vacuum sleeps for a tenth of a second after each page, and has thousands.
+func TestAutovacuumGivesWayToAPromisesReadLock(t *testing.T) {
+	t.Parallel()
+	l := newLab(t, pgtest.Start(t))
+	l.startPromising(shopSchema+`CREATE TABLE bans (k text) WITH (fillfactor = 10, autovacuum_vacuum_cost_delay = 100, autovacuum_vacuum_cost_limit = 1);
+			INSERT INTO bans SELECT generate_series(1, 200000)`, shopConfig+promisableRead("SELECT k FROM bans LIMIT 0"))
+	l.db.Run(l, "ALTER SYSTEM SET autovacuum_naptime = 1")
+	l.db.Run(l, "SELECT pg_reload_conf()")
+	l.await(func() bool {
+		return l.db.Text(l, "SELECT count(*) FROM pg_locks WHERE relation = 'bans'::regclass AND mode = 'ShareUpdateExclusiveLock'") == "1"
+	})
+	read := l.read("look")
+	l.await(func() bool { return l.tryToPrepare(1, read).Kind == wire.Verdict_ACCEPTED })
+	l.wantBlocked("INSERT INTO bans VALUES ('bob')")
 }
 
 func TestWhatAPromiseHasReadIsLocked(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 
 	"sluice/internal/gateway/driver"
 	"sluice/internal/transport/wire"
+	"sluice/internal/txn/record"
 )
 
 // applyPass is applyAll for any kind of intent. No script can hold a pass, or a step on a table that has a held column.
@@ -159,7 +160,7 @@ func (s *stepper) secondPass() *stepper {
 
 // readHeld returns a query that leaves into as it is if there is no row.
 func (r promisedRow) readHeld(into *int64) query {
-	return query{sql: "SELECT t." + r.held.quoted + " FROM " + r.Qualified + " t WHERE " + r.hasKey, params: r.segments,
+	return query{sql: "SELECT " + toUnits("t."+r.held.quoted, r.held.scale()) + " FROM " + r.Qualified + " t WHERE " + r.hasKey, params: r.segments,
 		onRow: func(_ []pgconn.FieldDescription, c [][]byte) { *into = int64(parseNumber(c[0])) }}
 }
 
@@ -181,5 +182,6 @@ func (s *stepper) checkHeld(ctx context.Context, step *driver.Step, u *usage, af
 	if _, err := s.send(ctx, ask); err != nil {
 		return err
 	}
-	return p.checkHeld(step.Op, after, held)
+	n, _ := record.Operand(after, step.Op)
+	return p.checkHeld(step.Op, n, held)
 }

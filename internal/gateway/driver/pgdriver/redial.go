@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"net"
-	"strings"
 	"sync/atomic"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -50,5 +49,5 @@ func (h *host) redial(ctx context.Context) {
 // Any other failure may come from a proxy that now leads to another server.
 func refusesOnlyNewSessions(err error) bool {
 	failure, ok := errors.AsType[*pgconn.PgError](err)
-	return ok && (hasPrefix(failure.Code, "53", "28", insufficientPrivilege) || strings.Contains(failure.Message, "max_client_conn")) // PgBouncer's
+	return ok && (hasPrefix(failure.Code, "53", "28", insufficientPrivilege) || hasNoRoom(failure))
 }

@@ -42,7 +42,7 @@ func (d *Driver) rehearseOnce(ctx context.Context, deadline time.Time, steps []d
 		return driver.Answer{Kind: driver.Done, Value: value}
 	}
 	if refusal, refused := d.refusal(judge(err), pgx.ReadWrite); refused {
-		return refusal
+		return d.unlessRestoring(ctx, refusal)
 	}
 	return d.retry(err)
 }

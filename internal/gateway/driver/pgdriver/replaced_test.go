@@ -381,7 +381,14 @@ func TestAWriteThatNothingCanProveNamesTheGrantThatItNeeds(t *testing.T) {
 			l.Fatalf("got %v", v)
 		}
 		l.db.Run(l, "GRANT SELECT, UPDATE ON stock TO PUBLIC")
-		l.one("accepted", l.call("take", "{}"))
+		var v *wire.Verdict
+		l.await(func() bool { // during its back-off the call is turned away untried
+			v = l.finish(l.batch(steps{l.call("take", "{}")}))[0]
+			return v.Kind != wire.Verdict_BUSY || v.Reason != "another program still holds a lock that take needs"
+		})
+		if v.Kind != wire.Verdict_ACCEPTED {
+			l.Fatalf("got %v", v)
+		}
 		l.want("SELECT n FROM stock", "99;99")
 	}})
 }

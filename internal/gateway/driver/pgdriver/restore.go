@@ -2,6 +2,7 @@ package pgdriver
 
 import (
 	"context"
+	"errors"
 	"strings"
 	"time"
 
@@ -31,6 +32,25 @@ const (
 	// leftOutAfter lets a restore drop and make Sluice's tables beside indexed ones that are not in its dump.
 	leftOutAfter = time.Second
 )
+
+var errRestoring = errors.New("a dump is being restored there, or is awaited: Sluice's tables or their indexes are missing, or the session that has loaded them is still open")
+
+// unlessRestoring takes the answer to a read. A refusal says nothing of the request while a restore has yet to make a table, its rows or its keys. Otherwise:
+//
+//	a dump is being loaded, so a table has no primary key     each submission's read fails five times, and that parks it
+func (d *Driver) unlessRestoring(ctx context.Context, answer driver.Answer) driver.Answer {
+	if answer.Kind != driver.Refused || !d.hasHistory.Load() {
+		return answer
+	}
+	var restored string
+	err := d.borrowBy(ctx, d.pool.Acquire, func(conn *pgconn.PgConn) error {
+		return exchangeAndRollBack(ctx, conn, query{sql: restoredSQL, onRow: scan(&restored)})
+	})
+	if err != nil || restored == "t" {
+		return answer
+	}
+	return d.failed(driver.Retry, errRestoring)
+}
 
 // checkOwnTables fails with errBehind if a database with a history has been restored from a dump that lacks Sluice's tables.
 // An empty database passes, since it may await a dump that has them.

@@ -31,7 +31,8 @@ const roomySQL = `(SELECT json_object_agg(attname, strpos(prosrc, 'sluice_guard'
 type Room struct {
 	Table, Column string
 	Pins          string // with its schema
-	Limit         int64  // of the column's type
+	Limit         int64  // of the column's type, in units
+	Scale         uint32
 	IsOwnPin      string // a condition on the rows `pin` and `new`
 }
 
@@ -41,13 +42,13 @@ func (r Room) Statements() string {
 	name, half := fmt.Sprintf("sluice_room_%.8x", sha256.Sum256([]byte(r.Table+"."+r.Column))), r.Limit/2
 	count := fmt.Sprintf("DECLARE pins bigint := (SELECT count(*) FROM %s pin WHERE %s); BEGIN "+
 		"IF current_setting('transaction_isolation') <> 'read committed' THEN IF sluice_guard.is_kept(0) THEN pins := %d; END IF; END IF;", r.Pins, r.IsOwnPin, maxSharers)
-	body := fmt.Sprintf("%s IF new.%s > %d - %d * pins THEN RAISE restrict_violation USING TABLE = '%s' || tg_table_name, "+
+	body := fmt.Sprintf("%s IF new.%s > %s - %s * pins THEN RAISE restrict_violation USING TABLE = '%s' || tg_table_name, "+
 		"MESSAGE = 'this value may leave no room for the credits that Sluice has promised'; END IF; RETURN NULL; END",
-		count, r.Column, r.Limit, half/maxSharers, pinsPrefix)
+		count, r.Column, record.FormatUnits(r.Limit, r.Scale), record.FormatUnits(half/maxSharers, r.Scale), pinsPrefix)
 	return besidePromises(fmt.Sprintf("CREATE OR REPLACE FUNCTION %[1]s() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $%[1]s$ %[2]s $%[1]s$; "+
 		"REVOKE EXECUTE ON FUNCTION %[1]s() FROM PUBLIC; "+
-		"CREATE OR REPLACE TRIGGER %[1]s AFTER UPDATE ON %[3]s FOR EACH ROW WHEN (new.%[4]s > %[5]d AND new.%[4]s > old.%[4]s) EXECUTE FUNCTION %[1]s(); ",
-		name, body, r.Table, r.Column, half) + fireAlways(name+"()"))
+		"CREATE OR REPLACE TRIGGER %[1]s AFTER UPDATE ON %[3]s FOR EACH ROW WHEN (new.%[4]s > %[5]s AND new.%[4]s > old.%[4]s) EXECUTE FUNCTION %[1]s(); ",
+		name, body, r.Table, r.Column, record.FormatUnits(half, r.Scale)) + fireAlways(name+"()"))
 }
 
 func (p *promising) roomOf(t *table, c *column) Room {
@@ -55,14 +56,10 @@ func (p *promising) roomOf(t *table, c *column) Room {
 	for i, key := range t.key {
 		isOwn = append(isOwn, fmt.Sprintf("pin.%s %s new.%s", pinColumn(i), key.equals(), key.quoted))
 	}
-	return Room{Table: t.Qualified, Pins: p.Pins, Column: c.quoted, Limit: c.greatest(), IsOwnPin: strings.Join(isOwn, " AND ")}
+	return Room{Table: t.Qualified, Pins: p.Pins, Column: c.quoted, Limit: c.greatest(), Scale: c.scale(), IsOwnPin: strings.Join(isOwn, " AND ")}
 }
 
 // mayTakeRoom reports whether an add leaves a value that the trigger would look at. A fold makes its pins too late for that. p may be nil.
-func (p *promising) mayTakeRoom(op *wire.Op, after []byte) bool {
-	if p == nil || op.Delta <= 0 {
-		return false
-	}
-	n, _ := record.Number(after, op.Field)
-	return p.unadded[op.Field] == "" && n > p.limits[op.Field]/2
+func (p *promising) mayTakeRoom(op *wire.Op, n int64) bool {
+	return p != nil && op.Delta > 0 && p.unadded[op.Field] == "" && n > p.limits[op.Field]/2
 }

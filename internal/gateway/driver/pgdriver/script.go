@@ -176,7 +176,7 @@ func (e *entry) mayStand(verdict *wire.Verdict) bool {
 // startGroup returns the savepoint that an intent starts with, or "" if it shares the last one. A group is timed, and
 // rolled back, as one. So only intents of kinds that have been quick share one, and only in a batch that is too long for one each.
 func (s *script) startGroup(e *entry) (savepoint string) {
-	shares := s.groupSize > 1 && !e.mayFail && s.t.driver.long.isQuick(e.Steps)
+	shares := s.groupSize > 1 && !e.mayFail && s.t.budget().isQuick(e.Steps)
 	s.subtransactions += s.t.handlersOf(e.attempt)
 	if shares && s.room > 0 {
 		s.room--
@@ -347,7 +347,7 @@ func scriptedWrite(w rowWrite, op *wire.Op, pin *stored) query {
 		sql = w.sql(b) + " AND t.ctid OPERATOR(pg_catalog.=) " + b.untyped(pin.address) + " AND t.xmin OPERATOR(pg_catalog.=) " + b.untyped(pin.writer)
 	case w.onlyAdds(op):
 		name := w.u.columns[w.changed[0]].quoted
-		sql = "UPDATE " + b.Qualified + " t SET " + name + " = t." + name + " OPERATOR(pg_catalog.+) " + b.integer(op.Delta) + " WHERE " + b.hasKey
+		sql = "UPDATE " + b.Qualified + " t SET " + name + " = t." + name + " OPERATOR(pg_catalog.+) " + fromUnits(b.integer(op.Delta), op.Scale) + " WHERE " + b.hasKey
 	default:
 		sql = w.sql(b)
 	}
@@ -369,8 +369,8 @@ func (w rowWrite) onlyAdds(op *wire.Op) bool {
 		return false
 	}
 	c := w.u.columns[w.changed[0]]
-	_, err := strconv.ParseInt(w.before[w.changed[0]], 10, 64)
-	return err == nil && c.Name == op.Field && (c.integerBits() > 0 || c.OID == pgtype.NumericOID)
+	_, isNumber := record.ParseUnits(w.before[w.changed[0]], op.Scale)
+	return isNumber && c.Name == op.Field && (c.integerBits() > 0 || c.OID == pgtype.NumericOID)
 }
 
 func (s *script) runCall(_ context.Context, call *driver.Call, _ *observation) (int64, error) {

@@ -3,18 +3,20 @@ package pgdriver
 import (
 	"context"
 	"sync"
+
+	"sluice/internal/gateway/driver/pgdriver/headroom"
 )
 
 // shares divides the pool, so that slow statements cannot take every connection. One tool's statements may have
 // half of it, and all tools together three quarters. The rest is left for loads and for the lane's second reads.
 type shares struct {
-	all     chan struct{}
+	all     *headroom.Gate
 	perTool int
 	tools   sync.Map // a tool's name to its chan struct{}
 }
 
-func newShares(connections int) *shares {
-	return &shares{all: make(chan struct{}, max(1, connections*3/4)), perTool: max(1, connections/2)}
+func newShares(all *headroom.Gate, connections int) *shares {
+	return &shares{all: all, perTool: max(1, connections/2)}
 }
 
 // acquire waits until one of a tool's statements may take a connection.
@@ -26,11 +28,9 @@ func (s *shares) acquire(ctx context.Context, tool string) (release func(), err 
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
-	select {
-	case s.all <- struct{}{}:
-		return func() { <-s.all; <-own }, nil
-	case <-ctx.Done():
+	if err := s.all.Enter(ctx); err != nil {
 		<-own
-		return nil, ctx.Err()
+		return nil, err
 	}
+	return func() { s.all.Leave(); <-own }, nil
 }

@@ -154,3 +154,20 @@ func TestANoteFromABaseBackupExemptsNoHostThatHasRejoined(t *testing.T) {
 	startGateway()
 	p.wantSecondHostAwaited()
 }
+
+func TestADriverMissesASilentStandbyButNoOldPrimary(t *testing.T) {
+	p := startPair(t)
+	old, standby := p.lineTo(p.db), p.lineTo(p.standby)
+	p.awaitHosts(old.address, standby.address)
+	p.wantConfirmed()
+	standby.frozen.Store(p.standby)
+	p.await(p.driver.MissesAStandby)
+	standby.frozen.Store(nil)
+	p.await(func() bool { return !p.driver.MissesAStandby() })
+	old.frozen.Store(p.db)
+	p.promote()
+	p.await(func() bool { return p.commitBriefly().Kind == driver.Done && old.swallowed.Load() > 6 })
+	if p.driver.MissesAStandby() {
+		t.Fatal("it misses the old primary")
+	}
+}

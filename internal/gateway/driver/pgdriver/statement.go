@@ -59,7 +59,7 @@ func (d *Driver) sendOnce(ctx context.Context, deadline time.Time, call *driver.
 		return answer, judge(err)
 	}
 	if call.Tool.Tier == catalog.Read {
-		return d.transact(ctx, deadline, pgx.ReadOnly, run), false
+		return d.unlessRestoring(ctx, d.transact(ctx, deadline, pgx.ReadOnly, run)), false
 	}
 	answer := d.transact(ctx, deadline, pgx.ReadWrite, func(ctx context.Context, tx pgx.Tx) (driver.Answer, error) {
 		if err := d.proveOn(ctx, tx.Conn().PgConn(), call.Floor); err != nil {

@@ -30,10 +30,11 @@ const (
 // transaction decides consecutive intents in one SQL transaction. Between intents, an empty
 // savepoint called intent is open, so an intent that fails takes only its own changes with it.
 type transaction struct {
-	driver *Driver
-	conn   *pgconn.PgConn
-	began  time.Time
-	tables map[*catalog.Records]*table
+	driver   *Driver
+	conn     *pgconn.PgConn
+	began    time.Time
+	prepares bool // a promise's early steps, beside the lane
+	tables   map[*catalog.Records]*table
 	// restoreModes undoes checkConstraintsSQL, which would otherwise outlast its intent
 	// and refuse a successor that relies on a deferred constraint.
 	restoreModes []query
@@ -239,7 +240,7 @@ func (t *transaction) admit(ctx context.Context, intents []driver.Intent) (attem
 // admitSlow spares the lane a first attempt of an intent that has run out of time before.
 // It returns a verdict if that intent must go on waiting.
 func (t *transaction) admitSlow(a *attempt) *wire.Verdict {
-	waiting, due := t.driver.long.isWaiting(a.Steps)
+	waiting, due := t.budget().isWaiting(a.Steps)
 	if waiting && !due && !a.keepsTurn {
 		return busyWithSlowIntents()
 	}
@@ -287,7 +288,7 @@ func (t *transaction) decideEach(ctx context.Context, attempts []*attempt) error
 		return err
 	}
 	for _, a := range attempts {
-		t.driver.long.expect(a.Steps)
+		t.budget().expect(a.Steps)
 	}
 	for len(t.verdicts) < len(attempts) {
 		next := attempts[len(t.verdicts)]
@@ -318,7 +319,7 @@ func (t *transaction) advance(ctx context.Context, attempts []*attempt) error {
 		if a.foregone == nil {
 			a.foregone = t.turnAwayIfBlocked(a)
 		}
-		slow, due := t.driver.long.isSlow(a.Steps)
+		slow, due := t.budget().isSlow(a.Steps)
 		if a.foregone == nil && !a.keepsTurn && !a.long && (slow && !due || t.hasRehearsedEnough(attempts[i:])) {
 			a.foregone = busyWithSlowIntents()
 		}
@@ -333,7 +334,7 @@ func (t *transaction) advance(ctx context.Context, attempts []*attempt) error {
 }
 
 func (t *transaction) advanceStepwise(ctx context.Context, a *attempt) error {
-	if a.long && !a.keepsTurn && !t.driver.long.request(a.Steps) {
+	if a.long && !a.keepsTurn && !t.budget().request(a.Steps) {
 		t.conclude(a, busyWithSlowIntents())
 		return nil
 	}
@@ -370,13 +371,13 @@ func (t *transaction) applyStepwise(ctx context.Context, a *attempt) (*wire.Verd
 	case a.turn != nil:
 		t.driver.starved.spent(a.turn, min(took, longestTurn), err == nil)
 	case !a.cannotCommit() || took > rehearsalsTime: // or its round trips would make those that commit look slow
-		t.driver.long.charge(a.Steps, took)
+		t.budget().charge(a.Steps, took)
 	}
 	if a.cannotCommit() {
 		t.rehearsed += time.Since(began)
 	}
 	if a.long {
-		t.driver.long.spent(a.Steps, time.Since(began)-a.turn.allowance())
+		t.budget().spent(a.Steps, time.Since(began)-a.turn.allowance())
 	}
 	return verdict, step, err
 }

@@ -198,12 +198,12 @@ func (t *table) fieldColumn(op *wire.Op) int {
 	return slices.Index(t.records.Table.Columns, name)
 }
 
-// checkAdd refuses an add to a generated column, which could only be dropped.
+// checkAdd refuses an add to a generated column, which could only be dropped, and a check or an add in other units than its column's.
 func (t *table) checkAdd(op *wire.Op) error {
 	if i := t.fieldColumn(op); op.Kind == wire.Op_ADD && record.Writes(op) && i >= 0 && t.columns[i].Generated {
 		return misfitf("the column %s is generated, so nothing can be added to it; add to a column that it is computed from", t.columns[i].quoted)
 	}
-	return nil
+	return t.checkScale(op)
 }
 
 // generated returns the generated columns that v has a member for.

@@ -51,7 +51,7 @@ func (d *Driver) Vet(ctx context.Context, deadline time.Time, step *driver.Step)
 	if about, ok := errors.AsType[columnError](err); ok {
 		refusal.Reason = fmt.Sprintf("the column %s has the type %s: %s", about.column.quoted, about.column.Declared, refusal.Reason)
 	}
-	return refusal
+	return d.unlessRestoring(ctx, refusal)
 }
 
 // columnError is the server's error for one column's value.

@@ -63,15 +63,23 @@ func (d *Driver) OpenView(ctx context.Context, deadline time.Time) (driver.View,
 
 // begin tries until it gets a state of the serial order, which one that has a promise's marker is not.
 func (v *view) begin(ctx context.Context, session *pgconn.PgConn) error {
+	var asked time.Time
 	for first := []query{}; ; first = []query{{sql: "ROLLBACK"}} {
 		var hasMarker string
 		clear(v.lanes)
 		queries := append(first, query{sql: "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY"}, query{sql: waitForLocksSQL}, v.driver.underOwnName().readProgress(v.lanes))
 		if v.driver.service.MeetsPromises {
-			queries = append(queries, query{sql: early.HasMarkerSQL, onRow: scan(&hasMarker)})
+			queries = append(queries, query{sql: "SELECT " + early.HasMarkerSQL, onRow: scan(&hasMarker)})
 		}
 		if _, err := exchange(ctx, session, append(queries, query{sql: "SAVEPOINT reading"})...); err != nil || hasMarker != "t" {
+			if !asked.IsZero() {
+				go v.driver.inBackground(v.driver.books.EndQuiet)
+			}
 			return err
+		}
+		if time.Since(asked) > askQuietEvery {
+			asked = time.Now()
+			v.driver.askForQuiet()
 		}
 		if !pause(ctx, time.Millisecond) {
 			return fmt.Errorf("service %s %w", v.driver.service.Name, errHalfApplied)

@@ -53,7 +53,7 @@ func (w *Workers) forward(ctx context.Context, deadline time.Time, r *request) (
 	defer w.forwarding.forget(number)
 	f := &wire.Forward{
 		From: w.cluster.Gateway, To: others[rand.IntN(len(others))], Number: number,
-		Invocation: r.invocation, Contract: r.function.contract, DeadlineWallMs: w.timeOfDay(deadline).UnixMilli(),
+		Invocation: r.invocation, Contract: r.function.contract, AddedArguments: r.added, DeadlineWallMs: w.timeOfDay(deadline).UnixMilli(),
 	}
 	for ctx.Err() == nil {
 		if reply, err := w.cluster.Log.Do(ctx, forwardCommand(f)); err != nil || reply.Error != nil {
@@ -123,7 +123,7 @@ func (w *Workers) serve(message *wire.Forward, s *served) {
 	invocation := message.Invocation
 	answer, err := w.run(ctx, &request{
 		again:    true, // for all that this gateway knows
-		function: function{wire.HostedService(invocation.Name), message.Contract}, invocation: invocation,
+		function: function{wire.HostedService(invocation.Name), message.Contract}, invocation: invocation, added: message.AddedArguments,
 		awaited: true, unkeyed: len(invocation.Ticket) > 0, // so its result is logged from here too
 	})
 	if err != nil {

@@ -3,6 +3,7 @@ package workerdriver
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -25,7 +26,8 @@ var (
 	errNotOffered = errors.New("no live worker offers it")
 	errNoSlot     = errors.New("every worker that offers it is busy")
 
-	errNobodyChecks = errors.New("no live worker offers it, and one must check its arguments before the commit: start one")
+	errNotOfferedAsCalled = errors.New("no live worker offers it with the optional arguments that the call has")
+	errNobodyChecks       = errors.New("no live worker offers it, and one must check its arguments before the commit: start one")
 )
 
 var streamEnded = &api.Return{Message: "its worker's stream ended while it ran"}
@@ -55,6 +57,7 @@ type Host struct {
 type slots struct {
 	host        *Host
 	limit       int
+	optional    []catalog.Argument // that its worker has
 	jobs, calls int
 	avoidUntil  time.Time // for reads, which have no key to be known by
 }
@@ -63,10 +66,11 @@ type slots struct {
 type request struct {
 	function   function
 	invocation *api.Invocation
-	awaited    bool   // a workflow waits for it, so it is a call and not a job
-	caller     uint64 // the lease of that workflow's worker, or 0
-	unkeyed    bool   // it changes something, and must not be run twice
-	again      bool   // some worker may have been given it before
+	added      []catalog.Argument // that it gives
+	awaited    bool               // a workflow waits for it, so it is a call and not a job
+	caller     uint64             // the lease of that workflow's worker, or 0
+	unkeyed    bool               // it changes something, and must not be run twice
+	again      bool               // some worker may have been given it before
 }
 
 // running is an invocation that a worker has been given. It keeps its slot until the worker answers, however late.
@@ -126,21 +130,21 @@ func (h *Host) Offer(declared []catalog.Declared, limit uint32) {
 	if limit == 0 {
 		limit = defaultSlots
 	}
-	var functions []function
+	functions := map[function][]catalog.Argument{}
 	for _, d := range declared {
 		if d.Service() != "" {
-			functions = append(functions, function{d.Service(), d.Contract()})
+			functions[function{d.Service(), d.Contract()}] = d.OptionalArguments()
 		}
 	}
 	h.workers.mu.Lock()
 	defer h.workers.mu.Unlock()
 	before := h.slots
 	h.slots = map[function]*slots{}
-	for _, f := range functions {
+	for f, optional := range functions {
 		if h.slots[f] = before[f]; before[f] == nil {
 			h.slots[f] = &slots{host: h}
 		}
-		h.slots[f].limit = int(min(limit, maxSlots))
+		h.slots[f].limit, h.slots[f].optional = int(min(limit, maxSlots)), optional
 	}
 	h.workers.index()
 }
@@ -177,6 +181,14 @@ func (h *Host) understood(stored *api.Invocation) *api.Invocation {
 		invocation.UnsetJson = list
 	}
 	return invocation
+}
+
+// IsOutdated reports whether a contract that the worker offers has been replaced. The next tick then ends its stream.
+func (h *Host) IsOutdated() bool {
+	tools := h.workers.cluster.Catalog()
+	h.workers.mu.Lock()
+	defer h.workers.mu.Unlock()
+	return h.isOutdated(tools)
 }
 
 func (h *Host) isOutdated(tools *catalog.Catalog) bool {
@@ -314,10 +326,11 @@ func (w *Workers) takeSlot(r *request) (started *running, freed <-chan struct{})
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	o := w.offered[r.function]
-	if o == nil {
+	able := o.ableToRun(r)
+	if able == nil {
 		return nil, nil
 	}
-	s := o.choose(r)
+	s := able.choose(r)
 	if s == nil {
 		if o.freed == nil {
 			o.freed = make(chan struct{})
@@ -332,6 +345,20 @@ func (w *Workers) takeSlot(r *request) (started *running, freed <-chan struct{})
 	started = &running{request: r, slots: s, returned: make(chan *api.Return, 1)}
 	s.host.running[r.invocation.Id] = started
 	return started, nil
+}
+
+// ableToRun leaves out the workers that lack one of a request's added arguments (F8). It is nil if none is left.
+func (o *offered) ableToRun(r *request) *offered {
+	if o == nil || len(r.added) == 0 {
+		return o
+	}
+	able := slices.DeleteFunc(slices.Clone(o.slots), func(s *slots) bool {
+		return slices.ContainsFunc(r.added, func(argument catalog.Argument) bool { return !slices.Contains(s.optional, argument) })
+	})
+	if len(able) == 0 {
+		return nil
+	}
+	return &offered{slots: able}
 }
 
 // choose returns the calling worker, for which this is an ordinary call of its own function, or else the least busy.

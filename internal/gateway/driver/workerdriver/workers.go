@@ -169,12 +169,15 @@ func (w *Workers) Send(ctx context.Context, deadline time.Time, call *driver.Cal
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
 	r := &request{function: function{call.Tool.Service.Name, call.Tool.Service.Contract}, invocation: w.invocationOf(call, deadline)}
+	r.added = call.Tool.Service.AddedIn(call.Arguments)
 	r.unkeyed = call.Job != nil && call.Tool.Dedupe == catalog.DedupeNone
 	r.again = call.Job != nil && (call.Sends > 0 || call.Job.Effects[0].Grants > 1)
 	r.caller, r.awaited = driver.CallerOf(ctx)
 	returned, err := w.place(ctx, deadline, r, call.Sends)
 	if call.Tool.Checks && err == errNotOffered {
 		err = errNobodyChecks
+	} else if len(r.added) > 0 && err == errNotOffered {
+		err = errNotOfferedAsCalled
 	}
 	if err != nil {
 		return driver.Answer{Kind: driver.Retry, Reason: err.Error(), NotSent: true, RetryAfter: retryAfter}

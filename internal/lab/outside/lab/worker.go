@@ -278,9 +278,9 @@ func describe(err error, event object) {
 }
 
 // awaitEnd also waits while a workflow is parked, since the operator may retry it.
-func awaitEnd(ctx context.Context, c *client.Client, id string) (trace, error) {
+func awaitEnd[T any](ctx context.Context, c *client.Client, id string) (T, error) {
 	for ; ; time.Sleep(500 * time.Millisecond) {
-		if t, err := client.Await[trace](ctx, c, id); !errors.As(err, new(*client.ParkedError)) {
+		if t, err := client.Await[T](ctx, c, id); !errors.As(err, new(*client.ParkedError)) {
 			return t, err
 		}
 	}
@@ -317,7 +317,7 @@ func worker(args []string) {
 		if j.Submit {
 			if _, err = c.Submit(ctx, client.Submission{Name: name(j), ID: j.ID, Input: input{Job: j}, Delay: time.Duration(j.Delay) * time.Millisecond}); err == nil {
 				log.add("submitted", object{"id": j.ID, "call": call})
-				result.Value, err = awaitEnd(ctx, c, j.ID)
+				result.Value, err = awaitEnd[trace](ctx, c, j.ID)
 			}
 		} else {
 			limited := ctx

@@ -7,6 +7,8 @@ TRIALS = {
     "shipments_two": (load.play, {"second_database": True}),
     "shipments_failover": (load.play, {"second_database": True, "standby": "sync"}),
     "shipments_lost": (load.play, {"standby": "async"}),
+    "shipments_prepared": (load.play, {"second_database": True, "standby": "sync"}),
+    "shipments_lost_prepared": (load.play, {"standby": "async"}),
     "promised": (interleavings.play, {}),
     "promised_two": (interleavings.play, {"second_database": True}),
 }

@@ -68,6 +68,8 @@ class Shop:
     def __init__(self, c: Cluster) -> None:
         self.c, self.carrier, two = c, Carrier(c.address("carrier")), len(c.databases) > 1
         text = (HERE / "sluice.toml").read_text().replace("CARRIER", "http://" + c.address("carrier"))
+        if c.folder.name.endswith("_prepared"):  # a shipment that overwrites a route has early writes beside late ones
+            text = text.replace('columns = ["n"], sole_writer = true', 'columns = ["n"]')
         c.boot(text.replace("LEDGER", "db2" if two else "db") + (SECOND if two else ""))
         for database in c.databases:
             assert (done := database.sql((HERE / "schema.sql").read_text())).returncode == 0, done.stderr

@@ -65,6 +65,7 @@ var slow = []string{
 	"new-url-forgets-a-former-name",
 	"new-url-forgets-what-a-standby-lacks",
 	"old-dump-exempts-a-standby",
+	"old-snapshot-skews-beside-any-writer",
 	"one-401-leaves-no-next-token",
 	"one-401-spends-the-token-quota",
 	"one-401-stops-the-service",

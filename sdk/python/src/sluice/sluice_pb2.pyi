@@ -264,7 +264,7 @@ class CollectionDeclaration(_message.Message):
     def __init__(self, name: _Optional[str] = ..., index: _Optional[_Iterable[str]] = ..., approval_ms: _Optional[int] = ..., queue_reads: bool = ...) -> None: ...
 
 class ToolDeclaration(_message.Message):
-    __slots__ = ("name", "version", "description", "tier", "schema_json", "keyed", "remembers_refusals", "resources", "approval_ms", "timeout_ms", "key_lifetime_ms", "repeat", "unkeyed", "no_resources", "never_refuses", "may_refuse", "undo_leaves_trace", "isolation", "result_schema_json", "approval_above")
+    __slots__ = ("name", "version", "description", "tier", "schema_json", "keyed", "remembers_refusals", "resources", "approval_ms", "timeout_ms", "key_lifetime_ms", "repeat", "unkeyed", "no_resources", "never_refuses", "may_refuse", "undo_leaves_trace", "isolation", "result_schema_json", "approval_above", "added_arguments")
     class Threshold(_message.Message):
         __slots__ = ("argument", "amount")
         ARGUMENT_FIELD_NUMBER: _ClassVar[int]
@@ -292,6 +292,7 @@ class ToolDeclaration(_message.Message):
     ISOLATION_FIELD_NUMBER: _ClassVar[int]
     RESULT_SCHEMA_JSON_FIELD_NUMBER: _ClassVar[int]
     APPROVAL_ABOVE_FIELD_NUMBER: _ClassVar[int]
+    ADDED_ARGUMENTS_FIELD_NUMBER: _ClassVar[int]
     name: str
     version: int
     description: str
@@ -312,7 +313,8 @@ class ToolDeclaration(_message.Message):
     isolation: str
     result_schema_json: str
     approval_above: _containers.RepeatedCompositeFieldContainer[ToolDeclaration.Threshold]
-    def __init__(self, name: _Optional[str] = ..., version: _Optional[int] = ..., description: _Optional[str] = ..., tier: _Optional[str] = ..., schema_json: _Optional[str] = ..., keyed: bool = ..., remembers_refusals: bool = ..., resources: _Optional[_Iterable[str]] = ..., approval_ms: _Optional[int] = ..., timeout_ms: _Optional[int] = ..., key_lifetime_ms: _Optional[int] = ..., repeat: bool = ..., unkeyed: bool = ..., no_resources: bool = ..., never_refuses: bool = ..., may_refuse: bool = ..., undo_leaves_trace: bool = ..., isolation: _Optional[str] = ..., result_schema_json: _Optional[str] = ..., approval_above: _Optional[_Iterable[_Union[ToolDeclaration.Threshold, _Mapping]]] = ...) -> None: ...
+    added_arguments: _containers.RepeatedScalarFieldContainer[str]
+    def __init__(self, name: _Optional[str] = ..., version: _Optional[int] = ..., description: _Optional[str] = ..., tier: _Optional[str] = ..., schema_json: _Optional[str] = ..., keyed: bool = ..., remembers_refusals: bool = ..., resources: _Optional[_Iterable[str]] = ..., approval_ms: _Optional[int] = ..., timeout_ms: _Optional[int] = ..., key_lifetime_ms: _Optional[int] = ..., repeat: bool = ..., unkeyed: bool = ..., no_resources: bool = ..., never_refuses: bool = ..., may_refuse: bool = ..., undo_leaves_trace: bool = ..., isolation: _Optional[str] = ..., result_schema_json: _Optional[str] = ..., approval_above: _Optional[_Iterable[_Union[ToolDeclaration.Threshold, _Mapping]]] = ..., added_arguments: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class Invocation(_message.Message):
     __slots__ = ("id", "name", "arguments_json", "key", "undo", "result_json", "workflow", "ticket", "complete", "unset_json", "collection_tables")
@@ -382,7 +384,7 @@ class Returned(_message.Message):
     def __init__(self) -> None: ...
 
 class BeginRequest(_message.Message):
-    __slots__ = ("workflow", "attempt", "input_json", "scope", "timeout_ms", "lease", "incarnation", "receipts", "traceparent", "patient", "answer_may_wait", "grant", "name", "adopts", "snapshot", "caller", "caller_attempt")
+    __slots__ = ("workflow", "attempt", "input_json", "scope", "timeout_ms", "lease", "incarnation", "receipts", "run", "traceparent", "patient", "answer_may_wait", "grant", "name", "adopts", "snapshot", "caller", "caller_attempt")
     WORKFLOW_FIELD_NUMBER: _ClassVar[int]
     ATTEMPT_FIELD_NUMBER: _ClassVar[int]
     INPUT_JSON_FIELD_NUMBER: _ClassVar[int]
@@ -391,6 +393,7 @@ class BeginRequest(_message.Message):
     LEASE_FIELD_NUMBER: _ClassVar[int]
     INCARNATION_FIELD_NUMBER: _ClassVar[int]
     RECEIPTS_FIELD_NUMBER: _ClassVar[int]
+    RUN_FIELD_NUMBER: _ClassVar[int]
     TRACEPARENT_FIELD_NUMBER: _ClassVar[int]
     PATIENT_FIELD_NUMBER: _ClassVar[int]
     ANSWER_MAY_WAIT_FIELD_NUMBER: _ClassVar[int]
@@ -408,6 +411,7 @@ class BeginRequest(_message.Message):
     lease: int
     incarnation: int
     receipts: _containers.RepeatedScalarFieldContainer[bytes]
+    run: int
     traceparent: str
     patient: bool
     answer_may_wait: bool
@@ -417,7 +421,7 @@ class BeginRequest(_message.Message):
     snapshot: bool
     caller: str
     caller_attempt: int
-    def __init__(self, workflow: _Optional[str] = ..., attempt: _Optional[int] = ..., input_json: _Optional[str] = ..., scope: _Optional[_Iterable[str]] = ..., timeout_ms: _Optional[int] = ..., lease: _Optional[int] = ..., incarnation: _Optional[int] = ..., receipts: _Optional[_Iterable[bytes]] = ..., traceparent: _Optional[str] = ..., patient: bool = ..., answer_may_wait: bool = ..., grant: _Optional[int] = ..., name: _Optional[str] = ..., adopts: bool = ..., snapshot: bool = ..., caller: _Optional[str] = ..., caller_attempt: _Optional[int] = ...) -> None: ...
+    def __init__(self, workflow: _Optional[str] = ..., attempt: _Optional[int] = ..., input_json: _Optional[str] = ..., scope: _Optional[_Iterable[str]] = ..., timeout_ms: _Optional[int] = ..., lease: _Optional[int] = ..., incarnation: _Optional[int] = ..., receipts: _Optional[_Iterable[bytes]] = ..., run: _Optional[int] = ..., traceparent: _Optional[str] = ..., patient: bool = ..., answer_may_wait: bool = ..., grant: _Optional[int] = ..., name: _Optional[str] = ..., adopts: bool = ..., snapshot: bool = ..., caller: _Optional[str] = ..., caller_attempt: _Optional[int] = ...) -> None: ...
 
 class BeginResponse(_message.Message):
     __slots__ = ("attempt", "outcome", "placeholder_prefix", "input_digest", "details", "id_undecided")
@@ -1192,7 +1196,7 @@ class GetStatusRequest(_message.Message):
     def __init__(self, members: bool = ..., may_be_owed: bool = ...) -> None: ...
 
 class Status(_message.Message):
-    __slots__ = ("has_tokens", "leader", "epoch", "clock_us", "committed", "aborted", "repairs", "open", "waiting", "held_effects", "parked", "workers", "gateways", "services", "commands", "replicas", "connected", "approvals", "submissions", "parked_submissions", "unfit_submissions", "running_submissions", "submissions_wait_for", "asleep_submissions", "shelf_bytes", "early_signals", "dropped_signals", "sole_writer_contradicted", "bounds_contradicted", "homes", "level", "closed", "unsettled", "lacks_markers", "short_of_disk", "open_promises", "oldest_promise_ms", "oldest_promise", "prepared", "has_been_at_level3")
+    __slots__ = ("has_tokens", "leader", "epoch", "clock_us", "committed", "aborted", "repairs", "open", "waiting", "held_effects", "parked", "workers", "gateways", "services", "commands", "replicas", "connected", "approvals", "submissions", "parked_submissions", "unfit_submissions", "running_submissions", "submissions_wait_for", "names", "asleep_submissions", "shelf_bytes", "early_signals", "dropped_signals", "sole_writer_contradicted", "bounds_contradicted", "homes", "level", "closed", "unsettled", "lacks_markers", "short_of_disk", "open_promises", "oldest_promise_ms", "oldest_promise", "prepared", "has_been_at_level3")
     HAS_TOKENS_FIELD_NUMBER: _ClassVar[int]
     LEADER_FIELD_NUMBER: _ClassVar[int]
     EPOCH_FIELD_NUMBER: _ClassVar[int]
@@ -1216,6 +1220,7 @@ class Status(_message.Message):
     UNFIT_SUBMISSIONS_FIELD_NUMBER: _ClassVar[int]
     RUNNING_SUBMISSIONS_FIELD_NUMBER: _ClassVar[int]
     SUBMISSIONS_WAIT_FOR_FIELD_NUMBER: _ClassVar[int]
+    NAMES_FIELD_NUMBER: _ClassVar[int]
     ASLEEP_SUBMISSIONS_FIELD_NUMBER: _ClassVar[int]
     SHELF_BYTES_FIELD_NUMBER: _ClassVar[int]
     EARLY_SIGNALS_FIELD_NUMBER: _ClassVar[int]
@@ -1256,6 +1261,7 @@ class Status(_message.Message):
     unfit_submissions: int
     running_submissions: int
     submissions_wait_for: _containers.RepeatedScalarFieldContainer[str]
+    names: _containers.RepeatedCompositeFieldContainer[NameStatus]
     asleep_submissions: int
     shelf_bytes: int
     early_signals: int
@@ -1273,7 +1279,19 @@ class Status(_message.Message):
     oldest_promise: str
     prepared: _containers.RepeatedCompositeFieldContainer[PreparedTransaction]
     has_been_at_level3: bool
-    def __init__(self, has_tokens: bool = ..., leader: _Optional[int] = ..., epoch: _Optional[int] = ..., clock_us: _Optional[int] = ..., committed: _Optional[int] = ..., aborted: _Optional[int] = ..., repairs: _Optional[int] = ..., open: _Optional[int] = ..., waiting: _Optional[int] = ..., held_effects: _Optional[int] = ..., parked: _Optional[int] = ..., workers: _Optional[int] = ..., gateways: _Optional[int] = ..., services: _Optional[_Iterable[_Union[ServiceStatus, _Mapping]]] = ..., commands: _Optional[int] = ..., replicas: _Optional[_Iterable[_Union[Replica, _Mapping]]] = ..., connected: _Optional[_Iterable[_Union[Gateway, _Mapping]]] = ..., approvals: _Optional[int] = ..., submissions: _Optional[int] = ..., parked_submissions: _Optional[int] = ..., unfit_submissions: _Optional[int] = ..., running_submissions: _Optional[int] = ..., submissions_wait_for: _Optional[_Iterable[str]] = ..., asleep_submissions: _Optional[int] = ..., shelf_bytes: _Optional[int] = ..., early_signals: _Optional[int] = ..., dropped_signals: _Optional[int] = ..., sole_writer_contradicted: _Optional[_Iterable[str]] = ..., bounds_contradicted: _Optional[_Iterable[str]] = ..., homes: _Optional[_Iterable[_Union[Home, _Mapping]]] = ..., level: _Optional[int] = ..., closed: bool = ..., unsettled: _Optional[_Iterable[str]] = ..., lacks_markers: bool = ..., short_of_disk: _Optional[str] = ..., open_promises: _Optional[int] = ..., oldest_promise_ms: _Optional[int] = ..., oldest_promise: _Optional[str] = ..., prepared: _Optional[_Iterable[_Union[PreparedTransaction, _Mapping]]] = ..., has_been_at_level3: bool = ...) -> None: ...
+    def __init__(self, has_tokens: bool = ..., leader: _Optional[int] = ..., epoch: _Optional[int] = ..., clock_us: _Optional[int] = ..., committed: _Optional[int] = ..., aborted: _Optional[int] = ..., repairs: _Optional[int] = ..., open: _Optional[int] = ..., waiting: _Optional[int] = ..., held_effects: _Optional[int] = ..., parked: _Optional[int] = ..., workers: _Optional[int] = ..., gateways: _Optional[int] = ..., services: _Optional[_Iterable[_Union[ServiceStatus, _Mapping]]] = ..., commands: _Optional[int] = ..., replicas: _Optional[_Iterable[_Union[Replica, _Mapping]]] = ..., connected: _Optional[_Iterable[_Union[Gateway, _Mapping]]] = ..., approvals: _Optional[int] = ..., submissions: _Optional[int] = ..., parked_submissions: _Optional[int] = ..., unfit_submissions: _Optional[int] = ..., running_submissions: _Optional[int] = ..., submissions_wait_for: _Optional[_Iterable[str]] = ..., names: _Optional[_Iterable[_Union[NameStatus, _Mapping]]] = ..., asleep_submissions: _Optional[int] = ..., shelf_bytes: _Optional[int] = ..., early_signals: _Optional[int] = ..., dropped_signals: _Optional[int] = ..., sole_writer_contradicted: _Optional[_Iterable[str]] = ..., bounds_contradicted: _Optional[_Iterable[str]] = ..., homes: _Optional[_Iterable[_Union[Home, _Mapping]]] = ..., level: _Optional[int] = ..., closed: bool = ..., unsettled: _Optional[_Iterable[str]] = ..., lacks_markers: bool = ..., short_of_disk: _Optional[str] = ..., open_promises: _Optional[int] = ..., oldest_promise_ms: _Optional[int] = ..., oldest_promise: _Optional[str] = ..., prepared: _Optional[_Iterable[_Union[PreparedTransaction, _Mapping]]] = ..., has_been_at_level3: bool = ...) -> None: ...
+
+class NameStatus(_message.Message):
+    __slots__ = ("name", "workers", "free_slots", "oldest_due_ms")
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    WORKERS_FIELD_NUMBER: _ClassVar[int]
+    FREE_SLOTS_FIELD_NUMBER: _ClassVar[int]
+    OLDEST_DUE_MS_FIELD_NUMBER: _ClassVar[int]
+    name: str
+    workers: int
+    free_slots: int
+    oldest_due_ms: int
+    def __init__(self, name: _Optional[str] = ..., workers: _Optional[int] = ..., free_slots: _Optional[int] = ..., oldest_due_ms: _Optional[int] = ...) -> None: ...
 
 class PreparedTransaction(_message.Message):
     __slots__ = ("service", "name", "coordinator", "age_ms", "trouble")
@@ -1400,7 +1418,7 @@ class Gateway(_message.Message):
     def __init__(self, name: _Optional[str] = ..., connected_ms: _Optional[int] = ..., level: _Optional[int] = ..., ping_us: _Optional[int] = ..., sick: bool = ...) -> None: ...
 
 class ServiceStatus(_message.Message):
-    __slots__ = ("name", "owed", "in_flight", "postponed", "may_be_owed", "slowed_to", "paused", "last_error", "last_error_ago_ms", "shutouts", "refuses_commits")
+    __slots__ = ("name", "owed", "in_flight", "postponed", "may_be_owed", "slowed_to", "paused", "last_error", "last_error_ago_ms", "shutouts", "refuses_commits", "hold_up")
     NAME_FIELD_NUMBER: _ClassVar[int]
     OWED_FIELD_NUMBER: _ClassVar[int]
     IN_FLIGHT_FIELD_NUMBER: _ClassVar[int]
@@ -1412,6 +1430,7 @@ class ServiceStatus(_message.Message):
     LAST_ERROR_AGO_MS_FIELD_NUMBER: _ClassVar[int]
     SHUTOUTS_FIELD_NUMBER: _ClassVar[int]
     REFUSES_COMMITS_FIELD_NUMBER: _ClassVar[int]
+    HOLD_UP_FIELD_NUMBER: _ClassVar[int]
     name: str
     owed: int
     in_flight: int
@@ -1423,7 +1442,8 @@ class ServiceStatus(_message.Message):
     last_error_ago_ms: int
     shutouts: _containers.RepeatedScalarFieldContainer[int]
     refuses_commits: bool
-    def __init__(self, name: _Optional[str] = ..., owed: _Optional[int] = ..., in_flight: _Optional[int] = ..., postponed: _Optional[int] = ..., may_be_owed: _Optional[int] = ..., slowed_to: _Optional[float] = ..., paused: bool = ..., last_error: _Optional[str] = ..., last_error_ago_ms: _Optional[int] = ..., shutouts: _Optional[_Iterable[int]] = ..., refuses_commits: bool = ...) -> None: ...
+    hold_up: str
+    def __init__(self, name: _Optional[str] = ..., owed: _Optional[int] = ..., in_flight: _Optional[int] = ..., postponed: _Optional[int] = ..., may_be_owed: _Optional[int] = ..., slowed_to: _Optional[float] = ..., paused: bool = ..., last_error: _Optional[str] = ..., last_error_ago_ms: _Optional[int] = ..., shutouts: _Optional[_Iterable[int]] = ..., refuses_commits: bool = ..., hold_up: _Optional[str] = ...) -> None: ...
 
 class GetActivityRequest(_message.Message):
     __slots__ = ("window_ms", "limit")
@@ -2014,7 +2034,7 @@ class HistoryRun(_message.Message):
     def __init__(self, attempt: _Optional[int] = ..., run: _Optional[int] = ..., began_ms: _Optional[int] = ..., ended_ms: _Optional[int] = ..., name: _Optional[str] = ..., input_json: _Optional[str] = ..., calls: _Optional[_Iterable[_Union[HistoryCall, _Mapping]]] = ..., steps: _Optional[_Iterable[_Union[HistoryStep, _Mapping]]] = ..., changes: _Optional[_Iterable[_Union[HistoryCall, _Mapping]]] = ..., outcome: _Optional[_Union[Outcome, _Mapping]] = ...) -> None: ...
 
 class HistoryCall(_message.Message):
-    __slots__ = ("index", "tool", "tier", "arguments_json", "kind", "value_json", "error")
+    __slots__ = ("index", "tool", "tier", "arguments_json", "kind", "value_json", "error", "began_ms", "took_ms")
     INDEX_FIELD_NUMBER: _ClassVar[int]
     TOOL_FIELD_NUMBER: _ClassVar[int]
     TIER_FIELD_NUMBER: _ClassVar[int]
@@ -2022,6 +2042,8 @@ class HistoryCall(_message.Message):
     KIND_FIELD_NUMBER: _ClassVar[int]
     VALUE_JSON_FIELD_NUMBER: _ClassVar[int]
     ERROR_FIELD_NUMBER: _ClassVar[int]
+    BEGAN_MS_FIELD_NUMBER: _ClassVar[int]
+    TOOK_MS_FIELD_NUMBER: _ClassVar[int]
     index: int
     tool: str
     tier: str
@@ -2029,7 +2051,9 @@ class HistoryCall(_message.Message):
     kind: Answer.Kind
     value_json: str
     error: Error
-    def __init__(self, index: _Optional[int] = ..., tool: _Optional[str] = ..., tier: _Optional[str] = ..., arguments_json: _Optional[str] = ..., kind: _Optional[_Union[Answer.Kind, str]] = ..., value_json: _Optional[str] = ..., error: _Optional[_Union[Error, _Mapping]] = ...) -> None: ...
+    began_ms: int
+    took_ms: int
+    def __init__(self, index: _Optional[int] = ..., tool: _Optional[str] = ..., tier: _Optional[str] = ..., arguments_json: _Optional[str] = ..., kind: _Optional[_Union[Answer.Kind, str]] = ..., value_json: _Optional[str] = ..., error: _Optional[_Union[Error, _Mapping]] = ..., began_ms: _Optional[int] = ..., took_ms: _Optional[int] = ...) -> None: ...
 
 class HistoryStep(_message.Message):
     __slots__ = ("name", "input_json", "result_json", "took_ms", "reused", "after_calls")

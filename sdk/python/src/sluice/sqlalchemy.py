@@ -8,6 +8,7 @@ import inspect
 from collections.abc import Callable, Coroutine, Iterator
 from contextlib import contextmanager
 from datetime import timedelta
+from functools import partial
 from typing import Any, Concatenate, ParamSpec, Protocol, TypeVar, Unpack, cast, overload
 
 from sqlalchemy import Connection, Engine, event
@@ -18,9 +19,11 @@ from sqlalchemy.util import await_only
 from ._app import keyed
 from ._app.app import App
 from ._app.declared import Function, name_of, refuse_generator
+from ._app.fence import LEFT, fenced
 from ._app.functions import IrreversibleOptions, ReadOptions, ReversibleOptions, idempotency_key
 from ._app.keyed import INSTALL
 from ._errors import Refused, Retry
+from ._values.json import Verbatim
 from ._values.signature import Signature
 from ._worker.host import current_invocation, done
 
@@ -48,25 +51,37 @@ class Database:
     A change is made exactly once, since its key and its result are stored in its own SQL transaction.
     An `async_sessionmaker` takes `async` functions. `service` is this database's name in the configuration, or "" if
     it has none. By default a function may write no table that has the name of any service's collection.
+    An engine that leads to a pooler is refused, unless `pooled_by_session` gives the word for its mode.
     """
 
-    def __init__(self, app: App, sessions: sessionmaker[Any] | async_sessionmaker[Any], service: str | None = None):
+    def __init__(
+        self,
+        app: App,
+        sessions: sessionmaker[Any] | async_sessionmaker[Any],
+        service: str | None = None,
+        *,
+        pooled_by_session: bool = False,
+    ):
         engine = sessions.kw.get("bind")
         if not isinstance(engine, Engine | AsyncEngine) or sessions.kw.get("binds") or engine.name != "postgresql":
             raise TypeError("a Database needs a sessionmaker that is bound to one engine on PostgreSQL")
         self._app, self._sessions, self._engine, self._service = app, sessions, engine, service
-        self._is_installed = False
+        self._pooled_by_session, self._is_installed = pooled_by_session, False
 
     def read(self, **options: Unpack[ReadOptions]) -> _Decorator:
         """Its session is read-only. An exception is a refusal, unless it speaks of the server."""
         declare = self._app.read(**options)
 
         def query(run: _Run, connection: Connection) -> Any:
-            connection.exec_driver_sql("SET TRANSACTION READ ONLY")
-            try:
-                return run(connection)
-            except Exception as error:
-                raise (error if keyed.is_passing(error) else keyed.refusal_of(error)) from None
+            with fenced(connection, pooled_by_session=self._pooled_by_session) as fence:
+                fence.begin(writes=False)
+                fence.admit()
+                try:
+                    return run(connection)
+                except Exception as error:
+                    if keyed.is_passing(error):
+                        raise
+                    raise (keyed.refusal_of(error) if fence.take_back() else Refused(LEFT)) from None
 
         return cast(_Decorator, lambda function: declare(self._without_session(function, query)))
 
@@ -78,7 +93,8 @@ class Database:
         all_options = cast(ReversibleOptions, _keyed(options))
         lifetime = _lifetime(all_options)
         declare = self._app.reversible(undo=self._change(undo, lifetime, is_undo=True), **all_options)
-        return cast(_Decorator, lambda function: declare(self._change(function, lifetime, may_refuse=True)))
+        change = partial(self._change, lifetime=lifetime, may_refuse=True, has_undo=True)
+        return cast(_Decorator, lambda function: declare(change(function)))
 
     def irreversible(self, **options: Unpack[IrreversibleOptions]) -> _Decorator:
         """An exception is a refusal if the function `decides`. Otherwise the call is owed, and is run again."""
@@ -88,7 +104,13 @@ class Database:
         return cast(_Decorator, lambda function: declare(self._change(function, lifetime, may_refuse=decides)))
 
     def _change(
-        self, function: Callable[..., Any], lifetime: timedelta, *, may_refuse: bool = False, is_undo: bool = False
+        self,
+        function: Callable[..., Any],
+        lifetime: timedelta,
+        *,
+        may_refuse: bool = False,
+        has_undo: bool = False,
+        is_undo: bool = False,
     ) -> Callable[..., Any]:
         codec = None if is_undo else Signature(name_of(function), _signature_after_session(function)).result
 
@@ -97,20 +119,27 @@ class Database:
                 keyed.install(connection)
                 connection.commit()
                 self._is_installed = True
-            once = keyed.KeyedRun(idempotency_key(), 2 * lifetime, self._barred_tables())
-            if (answer := once.begin(connection)) is None:
+
+            def result() -> str:
+                if is_undo:
+                    keyed.require_call(connection, current_invocation.get())
+                value = run(connection)
+                if codec and has_undo:  # as its type has it, so that a default is made once for its caller and its undo
+                    _, value = codec.round_trip(value)
+                result_json = done(codec.round_trip(value)[0]).value_json if codec else "null"
+                if has_undo:
+                    keyed.note_call(connection, current_invocation.get(), result_json, 2 * lifetime)
+                return result_json
+
+            with fenced(connection, pooled_by_session=self._pooled_by_session) as fence:
+                once = keyed.KeyedRun(fence, idempotency_key(), 2 * lifetime, self._barred_tables())
+                answer = once.answer(result, may_refuse=may_refuse)
                 try:
-                    value = run(connection)
-                    answer = once.accept(connection, done(codec.round_trip(value)[0]).value_json if codec else "null")
+                    connection.commit()
                 except Exception as error:
-                    if keyed.is_passing(error) or not (may_refuse or isinstance(error, Refused)):
-                        raise
-                    answer = once.refuse(connection, keyed.refusal_of(error))
-            try:
-                connection.commit()
-            except Exception as error:
-                raise RuntimeError(f"its COMMIT has had no answer: {error}") from error
-            return keyed.conclude(answer, codec.load if codec else lambda _: None)
+                    raise RuntimeError(f"its COMMIT has had no answer: {error}") from error
+            # An undo finds its call by the result's JSON, so that is sent as it was stored.
+            return keyed.conclude(answer, Verbatim if has_undo else codec.load if codec else lambda _: None)
 
         return self._without_session(function, change)
 

@@ -167,7 +167,9 @@ class Exchange {
     }
     const goesOn = !last || (last.turn.uses.every((use) => shown.includes(use)) && last.pauses.every((key) => resumedBy(prompt).includes(key)));
     if (!goesOn) state.refuse(`the agent did not finish: ${missing()}`);
-    return new Set([...shown.map((use) => use.turn), ...(last ? [last.turn] : [])].flatMap((turn) => [turn, ...turn.earlier]));
+    const known = new Set(last ? [...last.turn.earlier, last.turn] : []);
+    for (const { turn } of shown) if (!known.has(turn)) for (const each of [...turn.earlier, turn]) known.add(each);
+    return known;
   }
 
   #resultIds(): string[] {

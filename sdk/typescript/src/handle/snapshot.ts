@@ -21,7 +21,6 @@ interface Taken {
 
 async function takeAnew(run: Run, place: Place, fn: Body): Promise<Taken> {
   const { owner } = run;
-  run.leaveFence();
   const [value, covered, reads] = await owner.job.snapshot!(owner.info.id, owner.life.signal, fn);
   place.store(JSON.stringify([covered, reads]));
   return { covered, value };
@@ -46,6 +45,7 @@ async function replay({ owner }: Run, { found }: Place, fn: Body, enter: Enter):
 /** A closure may use any earlier answer, so the step is not pure. enter runs a function as a workflow's. */
 export async function takeSnapshot(run: Run, trail: Trail, fn: Body, enter: Enter): Promise<unknown> {
   const { owner } = run;
+  run.leaveFence(); // also for a replay, whose tx knows of no fence
   try {
     const place = new Place(run, trail, { name, inputJson: '"reads"', pure: false });
     const { covered, value } = await place.work(async () => (await replay(run, place, fn, enter)) ?? takeAnew(run, place, fn));

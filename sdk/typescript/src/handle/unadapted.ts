@@ -4,13 +4,14 @@
 const maxFrames = 100;
 const runnerDepth = 3; // a listener is awaited by the SDK's list of listeners, by its notify, and by the function that runs the tool
 let running = 0; // the calls of tools in this process
-let ours: string; // onSluicesBehalf
+let ours: string | undefined; // onSluicesBehalf
 const runners = new Set<string>(); // one for each copy of the SDK
 
 async function onToolCallStart(): Promise<void> {
   running++;
-  [ours] = await onSluicesBehalf(callers);
-  runners.add(callers()[runnerDepth]);
+  ours = await onSluicesBehalf(() => ours ?? startOf(callers()[1])); // what follows an await has the asynchronous stack
+  const runner = callers().at(runnerDepth);
+  if (runner) runners.add(startOf(runner));
 }
 
 const globals = globalThis as { AI_SDK_TELEMETRY_INTEGRATIONS?: object[] };
@@ -23,14 +24,20 @@ export async function onSluicesBehalf<T>(fn: () => T): Promise<Awaited<T>> {
 
 /** Reports whether the nearest that waits for the calling code is such a tool, and not onSluicesBehalf. */
 export function isInAnUnadaptedTool(): boolean {
-  return running > 0 && (callers().find((caller) => caller === ours || runners.has(caller)) ?? ours) !== ours;
+  for (const caller of running > 0 ? callers() : []) {
+    const start = startOf(caller);
+    if (start === ours || runners.has(start)) return start !== ours;
+  }
+  return false;
 }
 
-/** Lists where each function of the asynchronous stack starts, from the one that calls this. It leaves out Node's own. */
-function callers(): string[] {
-  const startOf = (site: NodeJS.CallSite) => `${site.getFileName()}:${site.getEnclosingLineNumber()}:${site.getEnclosingColumnNumber()}`;
-  const starts = framesBeyond(callers).map(startOf);
-  return starts.filter((start) => !start.startsWith("node:"));
+/** Lists the asynchronous stack, from the function that calls this. It leaves out Node's own frames. */
+function callers(): NodeJS.CallSite[] {
+  return framesBeyond(callers).filter((site) => !site.getFileName()?.startsWith("node:"));
+}
+
+function startOf(site: NodeJS.CallSite): string {
+  return `${site.getFileName()}:${site.getEnclosingLineNumber()}:${site.getEnclosingColumnNumber()}`;
 }
 
 /** Returns the frames that have called or await fn, and so none if fn is not on the stack. The program's own settings for stacks do not count. */

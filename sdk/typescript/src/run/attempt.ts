@@ -193,6 +193,7 @@ export class OpenAttempt {
       lease: this.#lease,
       incarnation: this.#incarnations++,
       receipts: this.#receipts,
+      run: this.run.run > 1 ? this.run.run : 0,
       name: given?.name,
       grant: given?.grant,
       adopts: !!given?.attempt,

@@ -76,6 +76,9 @@ function describeAnswer({ kind, value, error }, whenUnknown) {
   return error ? span("long", word(kind), `: ${error.message ?? ""}`) : span("faint", whenUnknown);
 }
 
+// A call that its worker answered by itself has no time.
+const timeOfCall = (run, c) => Number(c.began_ms) > 0 && `${duration(c.took_ms)} from +${duration(Math.max(c.began_ms - run.began_ms, 0))}`;
+
 function describeRun(run) {
   const steps = run.steps.map((s) => ({
     place: s.after_calls - 0.5,
@@ -83,7 +86,7 @@ function describeRun(run) {
   }));
   const calls = run.calls.map((c) => ({
     place: c.index,
-    cells: [span("blue", `call ${c.index}`), c.tool, json(c.arguments), describeAnswer(c, "not seen"), span("faint", c.tier ?? "")],
+    cells: [span("blue", `call ${c.index}`), c.tool, json(c.arguments), describeAnswer(c, "not seen"), span("faint", [c.tier, timeOfCall(run, c)].filter(Boolean).join(", "))],
   }));
   const rows = [
     ...(run.input === undefined ? [] : [["input", run.name, json(run.input), "", ""]]),

@@ -10,10 +10,12 @@ import (
 	"io"
 	mathrand "math/rand/v2"
 	"net"
+	"os"
 	"os/exec"
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgxpool"
@@ -155,6 +157,25 @@ func (d *Database) Text(t testing.TB, sql string, params ...any) string {
 		t.Fatalf("pgtest: %s: %v", sql, err)
 	}
 	return strings.Join(lines, ";")
+}
+
+// Crash kills one of the server's processes, at which it ends the others. It returns once the server has recovered from its log.
+func (d *Database) Crash(t testing.TB) {
+	t.Helper()
+	const checkpointerSQL = "SELECT pid FROM pg_stat_activity WHERE backend_type = 'checkpointer'"
+	pid, err := strconv.Atoi(d.Text(t, checkpointerSQL))
+	if err != nil {
+		t.Fatalf("pgtest: %v", err)
+	}
+	if process, err := os.FindProcess(pid); err != nil || process.Kill() != nil {
+		t.Fatalf("pgtest: process %d cannot be killed", pid)
+	}
+	for next, began := pid, time.Now(); d.QueryRow(t.Context(), checkpointerSQL).Scan(&next) != nil || next == pid; time.Sleep(10 * time.Millisecond) {
+		if time.Since(began) > time.Minute {
+			t.Fatal("pgtest: the server has not recovered")
+		}
+	}
+	d.Reset()
 }
 
 // Dump returns what pg_dump makes of the database.

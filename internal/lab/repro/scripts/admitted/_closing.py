@@ -17,7 +17,11 @@ tier = "read"
 resources = ["account/{key}"]
 request = { sql = "SELECT open FROM customers WHERE name = $1", params = ["{key}"] }
 """
-CLOSE = """BEGIN; SELECT FROM customers WHERE name = 'ann' FOR UPDATE;
+# Above READ COMMITTED a lock must precede the snapshot. See old-snapshot-skews-beside-any-writer.
+BEGINNINGS = ["BEGIN;"] + [
+    f"BEGIN ISOLATION LEVEL {level}; LOCK TABLE orders IN SHARE MODE;" for level in ("REPEATABLE READ", "SERIALIZABLE")
+]
+CLOSE = """SELECT FROM customers WHERE name = 'ann' FOR UPDATE;
 UPDATE customers SET open = false WHERE name = 'ann' AND NOT EXISTS (SELECT FROM orders WHERE customer = 'ann'); COMMIT"""
 
 
@@ -36,13 +40,13 @@ def story(lab, by_sql):
     web.slow = not lab.control
     shipment = _lab.Later(_lab.attempt, gateway.client(), "ship", ship, 50)
     assert _lab.until(lambda: shipment.value or web.slow and web.made("book"), 30), shipment.error
-    other = _lab.Later(db.tries, CLOSE)
-    other.get(5)  # it may be refused, or wait
+    others = [_lab.Later(db.tries, begin + CLOSE) for begin in BEGINNINGS]
+    others[0].get(5)  # it may be refused, or wait
     web.slow = False
-    ended, closing = shipment.get(55), other.get(20)
+    ended, closing = shipment.get(55), [other.get(20) for other in others]
     got = db.one("SELECT open FROM customers"), db.one("SELECT count(*) FROM orders"), len(web.made("book"))
     return (
         got == (True, 1, 1) or got == (False, 0, 0) and not lab.control,
         "an open account with its order and booking, or a closed one with neither",
-        "open {}, {} order, {} booking".format(*got) + f"; the workflow: {ended}; the other program: {closing}",
+        "open {}, {} order, {} booking".format(*got) + f"; the workflow: {ended}; the other programs: {closing}",
     )

@@ -2,15 +2,18 @@
 
 Its orders have serial ids, lines, a second unique column, an enum and triggers. Its ledger, in a second database, has a deferred trigger.
 The stock and the revenue are late, and the rest is early. Other programs sell, reprice, delete stock, take the same keys and migrate
-without a drain, partly as replicas. Gateways, replicas and databases are killed, and each database fails over once.
+without a drain, partly as replicas. They also lock what a booking reads, and then look for its late writes. One booking in four overwrites
+a row that it has read. Sluice's own reports and snapshots run all the time. Gateways, replicas and databases are killed, and each database fails over once.
 
 --seconds N and --rate N say how much. --binary PATH runs another build, such as a mutant's.
 --calm leaves out the faults, so that far more bookings meet the other programs.
---control leaves out the faults and the other programs, and reports the wait that Sluice adds to a booking."""
+--control leaves out the faults and the other programs, and reports the wait that Sluice adds to a booking.
+--processes N spreads its agents over so many, since one interpreter is mostly busy at 100 a second."""
 
 import collections
 import contextlib
 import itertools
+import multiprocessing
 import random
 import signal
 import sys
@@ -27,6 +30,7 @@ def option(name, default):
 
 SECONDS, RATE = option("--seconds", 30), option("--rate", 15)
 SKUS, CUSTOMERS, CALL_SECONDS = 40, 2000, 0.3
+TEAMS, CALM, PROCESSES = 2 * RATE, "--calm" in sys.argv, option("--processes", 0)
 
 INVENTORY = f"""
 CREATE TYPE status AS ENUM ('placed', 'booked');
@@ -39,6 +43,11 @@ CREATE TABLE orders (id serial PRIMARY KEY, public_id uuid NOT NULL UNIQUE DEFAU
 CREATE TABLE lines (id serial PRIMARY KEY, order_id int NOT NULL REFERENCES orders ON DELETE CASCADE,
     sku int NOT NULL REFERENCES products, qty int NOT NULL CHECK (qty > 0), price numeric(14, 2) NOT NULL, UNIQUE (order_id, sku));
 CREATE TABLE audit (id bigserial PRIMARY KEY, tbl text, old jsonb, new jsonb);
+CREATE TABLE teams (id int PRIMARY KEY, orders int NOT NULL); INSERT INTO teams SELECT generate_series(1, {TEAMS}), 0;
+CREATE TABLE tallies (name text PRIMARY KEY, n bigint NOT NULL, owner text NOT NULL); CREATE TABLE archived (LIKE tallies);
+CREATE VIEW tally_names (name) AS SELECT 'sku' || sku FROM products UNION ALL SELECT 'team' || id FROM teams;
+INSERT INTO tallies SELECT name, 0, '' FROM tally_names;
+CREATE VIEW totals AS SELECT name, sum(n) AS n FROM (TABLE tallies UNION ALL TABLE archived) t GROUP BY 1; CREATE TABLE gaps (name text, gap int);
 CREATE TABLE moves (sku int, amount bigint); CREATE TABLE repriced (sku int, price int, sold int);
 CREATE FUNCTION touch() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.updated := now(); RETURN NEW; END $$;
 CREATE FUNCTION audit() RETURNS trigger LANGUAGE plpgsql AS $$
@@ -71,11 +80,16 @@ remembers_refusals = true
 [records]
 products = { service = "inventory", table = "products", key_columns = ["sku"], columns = ["price"] }
 stock = { service = "inventory", table = "stock", key_columns = ["sku"], columns = ["n"], held.n = "held", never_refuses = true }
+teams = { service = "inventory", table = "teams", key_columns = ["id"], columns = ["orders"] }
+tallies = { service = "inventory", table = "tallies", key_columns = ["name"], columns = ["n"], pinned = true }
 revenue = { service = "ledger", table = "revenue", key_columns = ["name"], columns = ["n"], pinned = true }
 
 [tools]
 product = { records = "products", op = "get", key = "{sku}" }
-take = { records = "stock", op = "add", key = "{sku}", field = "n", amount = "qty", negate = true, min = 0 }
+take = { records = "stock", op = "add", key = "{sku}", field = "n", amount = "qty", negate = true, min = 2 }
+team = { records = "teams", op = "get", key = "{team}" }
+put_team = { records = "teams", op = "put", key = "{team}", value = "value" }
+tally = { records = "tallies", op = "add", key = "{name}", field = "n", amount = "n" }
 earn = { records = "revenue", op = "add", key = "all", field = "n", amount = "total" }
 book = { service = "carrier", decides = true, resources = ["booking/{request}"], request.path = "/book" }
 
@@ -169,7 +183,39 @@ class Shop:
         lab.configure(CONFIG.replace("CARRIER", self.carrier.url) + services, **databases)
         self.cluster = _lab.Cluster(lab)
         self.gateways = [self.cluster.gateway() for _ in range(2)]
-        self.clients = [gateway.client() for gateway in self.gateways]
+        self.clients = [] if PROCESSES else self.connect()
+
+    def connect(self):
+        return [gateway.client() for gateway in self.gateways]
+
+    def offer(self, requests, began):
+        agents, shipments = ThreadPoolExecutor(400), []
+        for request in requests:
+            time.sleep(max(0, began + request / RATE - time.monotonic()))
+            shipments.append(agents.submit(self.ship, request))
+        return shipments
+
+    def offer_apart(self, began):
+        """Returns once every booking has ended."""
+        forks = multiprocessing.get_context("fork")
+        results = forks.SimpleQueue()
+
+        def offer_share(first):
+            self.clients = self.connect()
+            for shipment in self.offer(range(first, SECONDS * RATE, PROCESSES), began):
+                shipment.result()
+            results.put((self.counts, self.committed, self.waits))
+
+        for first in range(PROCESSES):
+            forks.Process(target=offer_share, args=[first], daemon=True).start()
+        for _ in range(PROCESSES):
+            counts, committed, waits = results.get()
+            self.counts, self.committed, self.waits = (
+                self.counts + counts,
+                self.committed | committed,
+                self.waits + waits,
+            )
+        return []
 
     def ship(self, request):
         dice = random.Random(request)
@@ -185,6 +231,11 @@ class Shop:
             priced = order | {"price": price, "total": price * order["qty"]}
             for tool in "take", "place", "post", "earn":
                 tx.call(tool, priced)
+            tx.call("tally", {"name": f"sku{order['sku']}", "n": 1})
+            if request % 4 == 0:
+                team = {"team": 1 + request // 4 % TEAMS}
+                tx.call("put_team", team | {"value": {"orders": tx.call("team", team)["orders"] + 1}})
+                tx.call("tally", {"name": f"team{team['team']}", "n": 1})
             tracking = tx.call("book", priced).ref("tracking")
             tx.call("track", {"request": request, "tracking": tracking})
 
@@ -193,7 +244,7 @@ class Shop:
         self.counts[ended.split(":")[0]] += 1
         if ended == "committed":
             self.committed.add(request)
-            self.waits.append(time.monotonic() - began - CALL_SECONDS)
+            self.waits.append((time.monotonic(), time.monotonic() - began - CALL_SECONDS))
 
     def every(self, seconds, act):
         def repeat():
@@ -227,8 +278,17 @@ class Shop:
                 f"SELECT FROM stock WHERE sku = {chosen} FOR NO KEY UPDATE;" * (random.random() < 0.2)
                 + f"""
                 UPDATE products SET price = price + 1 WHERE sku = {chosen};
-                INSERT INTO repriced SELECT sku, price - 1, (SELECT count(*) FROM lines l WHERE (l.sku, l.price) = (p.sku, p.price - 1)) FROM products p WHERE sku = {chosen}"""
+                INSERT INTO repriced SELECT sku, price - 1, (SELECT count(*) FROM lines l WHERE (l.sku, l.price) = (p.sku, p.price - 1)) FROM products p WHERE sku = {chosen};
+                INSERT INTO gaps SELECT name, n - (SELECT count(*) FROM lines WHERE sku = {chosen}) FROM totals WHERE name = 'sku{chosen}'"""
             )
+
+        def audit_team():
+            team = 1 + (self.latest // 4 - random.randint(0, 1)) % TEAMS
+            return f"""SELECT FROM teams WHERE id = {team} FOR NO KEY UPDATE;
+                INSERT INTO gaps SELECT name, n - (SELECT orders FROM teams WHERE id = {team}) FROM totals WHERE name = 'team{team}'"""
+
+        def archive():  # no add could insert the row again
+            return f"WITH d AS (DELETE FROM tallies WHERE name = 'sku{sku()}' RETURNING *) INSERT INTO archived TABLE d"
 
         def migrate(db, table, rule):
             def act():
@@ -241,7 +301,7 @@ class Shop:
                 if "55006" not in done and "rule out" not in done:
                     _lab.until(lambda: db.primary.tries(undo) == "done", 60)
 
-            return self.every(7, act)
+            return self.every(3, act)
 
         others = [
             self.outside("restock", inventory, 0.1, lambda: move(8)),
@@ -252,11 +312,22 @@ class Shop:
                 0.5,
                 lambda: "INSERT INTO stock SELECT sku, 0 FROM products ON CONFLICT DO NOTHING",
             ),
+            self.outside(
+                "new tally",
+                inventory,
+                0.7,
+                lambda: "INSERT INTO tallies SELECT name, 0, '' FROM tally_names ON CONFLICT DO NOTHING",
+            ),
+            self.outside("archive", inventory, 0.4, archive),
+            self.outside("audit of a team", inventory, 0.05, audit_team),
             migrate(inventory, "lines", "qty < 3"),
             migrate(inventory, "stock", "n > 12"),
             migrate(self.ledger, "postings", "account % 2 = 0"),
             self.every(0.2, self.look),
-            self.every(0.3, self.report),
+            self.every(0.1, lambda: self.report("report", lambda tx: tx.call("lag", {}))),
+            self.every(
+                0.1, lambda: self.report("snapshot", lambda tx: tx.snapshot(lambda inner: inner.call("lag", {})))
+            ),
         ]
         for replica in False, True:
             others += [
@@ -281,7 +352,7 @@ class Shop:
                     replica,
                 ),
             ]
-        return others if "--calm" in sys.argv else [*others, _lab.Later(self.break_things)]
+        return others if CALM else [*others, _lab.Later(self.break_things)]
 
     def look(self):
         with contextlib.suppress(Exception):
@@ -290,18 +361,21 @@ class Shop:
                 f"order {n} was seen before its booking" for (n,) in seen if n not in self.carrier.booked
             ]
 
-    def report(self):
-        """Sluice's own report must never see the postings without the revenue."""
+    def report(self, name, read):
+        """Sluice's own report must never see the postings without the revenue, or that without them."""
         import sluice
 
-        with contextlib.suppress(sluice.SluiceError):
+        try:
             gap = (
                 self.clients[0]
-                .run(lambda tx: tx.call("lag", {})["rows"][0]["gap"], id=f"lag/{time.time()}", give_up_after=5)
+                .run(lambda tx: read(tx)["rows"][0]["gap"], id=f"{name}/{time.time()}", give_up_after=10)
                 .value
             )
-            self.counts["report"] += 1
-            self.violations += [f"a report saw the revenue off by {gap}"] * (gap != 0)
+        except sluice.SluiceError:
+            self.counts[name + " failed"] += 1
+            return
+        self.counts[name] += 1
+        self.violations += [f"a {name} saw the revenue off by {gap}"] * (gap != 0)
 
     def restart(self, old):
         old.stop()
@@ -360,6 +434,12 @@ class Shop:
             "orders at an old price": self.inventory.sql(
                 "SELECT * FROM repriced r WHERE sold <> (SELECT count(*) FROM lines l WHERE (l.sku, l.price) = (r.sku, r.price))"
             ),
+            "a locked row's late writes were missing": self.inventory.sql("SELECT * FROM gaps WHERE gap <> 0"),
+            "tallies are wrong": self.inventory.sql(
+                """SELECT name FROM totals JOIN (SELECT 'team' || id, orders FROM teams UNION ALL SELECT 'sku' || sku, count(*) FROM lines GROUP BY 1)
+                counts (name, due) USING (name) WHERE n <> due"""
+            ),
+            "reports starved": [what for what in ("report", "snapshot") if CALM and self.counts[what + " failed"]],
             "balances are not their postings": self.ledger.sql(unpaid),
             "the revenue is wrong": [
                 n for (n,) in self.ledger.sql("SELECT n FROM revenue") if n != sum(o["total"] for o in booked.values())
@@ -376,19 +456,21 @@ class Shop:
 def story(lab):
     shop = Shop(lab)
     others, began = [] if lab.control else shop.disturb(), time.monotonic()
-    with ThreadPoolExecutor(400) as agents:
-        shipments = []
-        for request in range(SECONDS * RATE):
-            time.sleep(max(0, began + request / RATE - time.monotonic()))
-            shipments.append(agents.submit(shop.ship, request))
-        shop.over.set()
+    assert lab.control or not PROCESSES, "--processes needs --control"
+    shipments = shop.offer_apart(began) if PROCESSES else shop.offer(range(SECONDS * RATE), began)
+    shop.over.set()
+
+    def have_ended():
+        return all(shipment.done() for shipment in shipments) and not any(other.is_alive() for other in others)
+
+    if not _lab.until(have_ended, 40 if CALM else 90):
+        return False, "everything to end", f"a hang, with {shop.judge()}, after {dict(shop.counts)}"
     for shipment in shipments:
         shipment.result()
     for other in others:
-        other.get(70)
         assert not other.error, other.error
     _lab.until(lambda: not shop.left(), 30)
-    violations, waits = shop.judge(), sorted(shop.waits[len(shop.waits) // 10 :]) or [0]
+    violations, waits = shop.judge(), sorted(wait for _, wait in sorted(shop.waits)[len(shop.waits) // 10 :]) or [0]
     added = f"a median added wait of {waits[len(waits) // 2] * 1000:.0f} ms and a p99 of {waits[len(waits) * 99 // 100] * 1000:.0f}"
     return (
         not violations,

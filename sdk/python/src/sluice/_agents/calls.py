@@ -3,7 +3,6 @@
 import enum
 import itertools
 import json
-from collections import Counter
 from collections.abc import Callable, Hashable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 from typing import Any
@@ -23,6 +22,8 @@ Asked = tuple[str, str, Any]
 
 Where = tuple[object, ...]
 """An agent's run, and in a graph each execution of a node that the code is within, the outermost first."""
+
+_spell = json.JSONEncoder(sort_keys=True, default=repr).encode
 
 
 class State(enum.Enum):
@@ -48,6 +49,7 @@ class Turn:
     where: Where
     earlier: set["Turn"] = field(default_factory=set)  # of its conversation
     calls: list["Call"] = field(default_factory=list)
+    ids: set[str] = field(default_factory=set)  # of those
     discardable: bool = True  # by a hook, which then asks again
     node: str | None = None  # of the graph that asked its model, and
     step: int | None = None  # that graph's step
@@ -75,10 +77,11 @@ class Turn:
         return are_tasks and theirs[0].ended and other not in theirs[0].known
 
     def has(self, id: str) -> bool:
-        return any(call.id == id != BY_CODE for call in self.calls)
+        return id in self.ids and id != BY_CODE
 
     def add(self, id: str, tool: str, arguments: Any, older_results: int = 0) -> "Call":
         self.calls.append(Call(id, tool, arguments, self, older_results))
+        self.ids.add(id)
         return self.calls[-1]
 
 
@@ -88,16 +91,16 @@ def nearest(turns: Sequence[Turn], here: Where) -> Turn | None:
     def shared(turn: Turn) -> int:
         return len(list(itertools.takewhile(lambda pair: pair[0] == pair[1], zip(turn.where, here, strict=False))))
 
-    return max(reversed(turns), key=shared, default=None)
+    return turns[0] if len(turns) == 1 else max(reversed(turns), key=shared, default=None)
 
 
 def identities(calls: Iterable[Asked]) -> Iterator[Hashable]:
     """Tells a conversation's calls from each other, and from those of an older history that have the same ids."""
-    counts: Counter[str] = Counter()
+    counts: dict[Hashable, int] = {}
     for call in calls:
-        text = json.dumps(call, sort_keys=True, default=repr)
-        counts[text] += 1
-        yield text, counts[text]
+        spelled = call if type(call[2]) is str else _spell(call)
+        counts[spelled] = count = counts.get(spelled, 0) + 1
+        yield spelled, count
 
 
 @dataclass(eq=False, repr=False)

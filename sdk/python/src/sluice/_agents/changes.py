@@ -5,13 +5,14 @@ anything between the two. Any other repeat aborts the workflow, since nothing sa
 Each run starts with no changes, or a repair would be told of a charge that its commit will undo.
 """
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from contextvars import ContextVar
 from dataclasses import dataclass
+from functools import cached_property
 from typing import Any
 
-from .._values.json import same_but_for_nulls, same_value
+from .._values.json import Compared
 from .calls import Call
 from .effects import Effects
 
@@ -52,16 +53,24 @@ class Arguments:
     spelled: frozenset[object] = frozenset()  # the places of the values that its tool can tell from omitted ones
     values: object = None  # a copy of what its tool was given, if one could be made
 
+    @cached_property
+    def _given(self) -> Compared:
+        return Compared(self.given)
+
+    @cached_property
+    def _validated(self) -> Compared:
+        return Compared(self.validated or "")
+
     def same(self, other: "Arguments") -> bool:
         if self.code is not other.code:
             return False
-        if self.validated and other.validated and same_but_for_nulls(self.validated, other.validated):
+        if self.validated and other.validated and self._validated.same_but_for_nulls(other._validated):
             return True
-        return same_value(self.given, other.given)
+        return self._given.same_value(other._given)
 
     def have_equal_values(self, other: "Arguments") -> bool:
         """Equal JSON after validation is no proof, since a serializer may mask an account's number."""
-        if same_value(self.given, other.given):
+        if self._given.same_value(other._given):
             return True
         with suppress(Exception):  # of the user's own __eq__
             return self.values is not None and bool(self.values == other.values)
@@ -107,12 +116,13 @@ class Changes:
     def add(self, change: Change) -> None:
         self._changes.append(change)
 
-    def _standing(self, tool: str) -> Iterator[Change]:
-        """Yields the latest first."""
-        return (change for change in reversed(self._changes) if change.call.tool == tool and change.effects.stand())
+    def _latest(self, tool: str, fits: Callable[[Change], bool]) -> Change | None:
+        """Finds the latest change of a tool that fits, and stands. It takes longest to find out whether one stands."""
+        alike = (change for change in reversed(self._changes) if change.call.tool == tool and fits(change))
+        return next((change for change in alike if change.effects.stand()), None)
 
     def made_by(self, call: Call, part: int) -> Change | None:
-        return next((made for made in self._standing(call.tool) if (made.call, made.part) == (call, part)), None)
+        return self._latest(call.tool, lambda made: made.call is call and made.part == part)
 
     def within(self, run: object) -> Effects:
         """Returns all that an agent's run has changed."""
@@ -121,13 +131,13 @@ class Changes:
 
     def repeated_by(self, call: Call, arguments: Arguments) -> Change | None:
         """Finds the latest call like this one in its conversation."""
-        known = (change for change in self._standing(call.tool) if call.turn.knows(change.call.turn))
-        return next((change for change in known if change.arguments.same(arguments)), None)
+        return self._latest(call.tool, lambda made: call.turn.knows(made.call.turn) and made.arguments.same(arguments))
 
     def forgotten_by(self, call: Call, arguments: Arguments) -> bool:
         """Reports whether a call equals a change of its own loop that its prompt has left out."""
-        others = (change for change in self._standing(call.tool) if not call.turn.knows(change.call.turn))
-        return any(call.turn.in_loop_with(change.call.turn) and change.arguments.same(arguments) for change in others)
+        return self._any_unknown(
+            call, lambda made: call.turn.in_loop_with(made.call.turn) and made.arguments.same(arguments)
+        )
 
     def unknown_to(self, path: Path, arguments: Arguments) -> bool:
         """Reports whether a call may repeat a change that is not in its own conversation.
@@ -135,9 +145,10 @@ class Changes:
         A nested agent charges and answers. The tool that ran it dislikes the answer and runs it again. The new
         conversation has no charge in it, so its model charges too, perhaps with other words in the arguments.
         """
-        call = path[-1][1]
-        others = (change for change in self._standing(call.tool) if not call.turn.knows(change.call.turn))
-        return any(change.arguments.same(arguments) or _is_rerun(change.path, path) for change in others)
+        return self._any_unknown(path[-1][1], lambda made: made.arguments.same(arguments) or _is_rerun(made.path, path))
+
+    def _any_unknown(self, call: Call, fits: Callable[[Change], bool]) -> bool:
+        return self._latest(call.tool, lambda made: not call.turn.knows(made.call.turn) and fits(made)) is not None
 
 
 def _is_rerun(first: Path, second: Path) -> bool:

@@ -71,25 +71,31 @@ class Function:
     ) -> Work:
         """`supplied` names the parameters that the framework fills in, and that a model does not see."""
         bound = self.signature.bind(*args, **kwargs)
-        validated = None
+        validated, supplied = None, set(supplied)
         if mend:
             asked = mend(bound)
-            validated = {name: value for name, value in bound.arguments.items() if name not in set(supplied)}
+            validated = {name: value for name, value in bound.arguments.items() if name not in supplied}
             exact_where_untyped(bound, list(validated), asked)
             args, kwargs = bound.args, bound.kwargs
-        given = {name: value for name, value in bound.arguments.items() if name not in set(supplied)}
+        given = {name: value for name, value in bound.arguments.items() if name not in supplied}
         bound.apply_defaults()
-        arguments = {name: value for name, value in bound.arguments.items() if name not in set(supplied)}
+        arguments = {name: value for name, value in bound.arguments.items() if name not in supplied}
 
         def do(tx: Any) -> Any:
             return self._function(tx, *args, **kwargs)
 
         known, code = self._declared, getattr(inspect.unwrap(self._function), "__code__", None)
-        work = Work(self.name, do, arguments, code=code, validated=validated, spelled=self._spelled(given))
-        if known:
-            configured, may_change = known.kind == "configured", known.kind not in ("read", "recorded")
-            return dataclasses.replace(work, repeat=known.repeat, configured=configured, may_change=may_change)
-        return dataclasses.replace(work, do=as_transactional(self.name, self._function, do))
+        return Work(
+            self.name,
+            do if known else as_transactional(self.name, self._function, do),
+            arguments,
+            repeat=bool(known and known.repeat),
+            configured=bool(known and known.kind == "configured"),
+            may_change=not (known and known.kind in ("read", "recorded")),
+            code=code,
+            spelled=self._spelled(given),
+            validated=validated,
+        )
 
     def _spelled(self, given: dict[str, Any]) -> frozenset[object]:
         """A service is sent only the nulls that were given, and a Pydantic model knows which of its fields were."""

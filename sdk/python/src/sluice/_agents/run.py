@@ -5,7 +5,7 @@ import json
 import random
 import threading
 import time
-from collections.abc import AsyncIterator, Awaitable, Callable, Hashable, Iterator, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Hashable, Iterable, Iterator, Sequence
 from contextlib import asynccontextmanager, contextmanager, suppress
 from contextvars import ContextVar
 from copy import deepcopy
@@ -224,7 +224,7 @@ class AgentRun:
         self.responses.keep()
         with self.all.lock:
             for call in self.open_calls.misreported(prompt, self.spells):
-                known = self._conversation(prompt)
+                known = self._conversation(prompt, identities(prompt.calls))
                 if call.turn not in known and any(turn.has(call.id) for turn in known):
                     continue  # the result is that of a call with the same id, in a conversation beside its own
                 self.abort(
@@ -237,20 +237,21 @@ class AgentRun:
         """Takes the calls in a response."""
         with self.all.lock:
             self.outage = None
-            turn = Turn(self.where(), self._conversation(prompt))
+            every, shown = list(identities([*prompt.calls, *calls])), len(prompt.calls)
+            turn = Turn(self.where(), self._conversation(prompt, every[:shown]))
             for id, tool, arguments in calls:
                 turn.add(id, tool, copy.deepcopy(arguments), sum(id == other for other, _ in prompt.results))
-            for identity in list(identities([*prompt.calls, *calls]))[len(prompt.calls) :]:
+            for identity in every[shown:]:
                 self.all.turns.setdefault(identity, []).append(turn)
             self.turns.append(turn)
             self.open_calls.add(turn)
             return turn
 
-    def _conversation(self, prompt: Prompt) -> set[Turn]:
+    def _conversation(self, prompt: Prompt, its_identities: Iterable[Hashable]) -> set[Turn]:
         """Returns the turns that a prompt goes on from. In one graph an id is enough, as a node may rewrite a call."""
         here, ids = self.where(), {id for id, _, _ in prompt.calls}
         own = [turn for turn in self.turns if self.one_conversation or turn.where[:-1] == here[:-1]]
-        choices = [self.all.turns.get(identity, []) for identity in (*identities(prompt.calls), *ids)]
+        choices = [turns for identity in (*its_identities, *ids) if (turns := self.all.turns.get(identity))]
         if self.one_conversation or here[:-1] in self.loops:
             choices.append(own[-1:])
         else:

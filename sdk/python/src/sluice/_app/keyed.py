@@ -1,5 +1,6 @@
 """The SQL by which a function with a session acts once for each key. Its key and its answer commit with its changes."""
 
+import hashlib
 import json
 from collections.abc import Callable, Sequence
 from datetime import timedelta
@@ -10,6 +11,8 @@ from sqlalchemy import Connection, exc, text
 from .._errors import Refused, Retry
 from .._values.codec import plain
 from .._values.json import decode, encode
+from ..sluice_pb2 import Invocation
+from .fence import LEFT, Fence, state_of
 
 INSTALL = """CREATE SCHEMA IF NOT EXISTS sluice_functions;
 CREATE TABLE IF NOT EXISTS sluice_functions.calls (key text PRIMARY KEY, answer text, expires timestamptz NOT NULL);
@@ -19,11 +22,11 @@ _IS_INSTALLED = text(
     """SELECT count(*) FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
     WHERE nspname = 'sluice_functions' AND relname = 'calls'"""
 )
-# The insert waits for any other run with that key. Two rows that have expired go for each that comes.
+# The insert waits for any other run with that key. Two rows that have expired go for each that may come.
 _CLAIM = text(
     """WITH old AS (DELETE FROM sluice_functions.calls WHERE key IN (
         SELECT key FROM sluice_functions.calls WHERE expires < now() AND key <> :key
-        ORDER BY expires LIMIT 2 FOR UPDATE SKIP LOCKED))
+        ORDER BY expires LIMIT 4 FOR UPDATE SKIP LOCKED))
     INSERT INTO sluice_functions.calls AS calls (key, expires) VALUES (:key, now() + make_interval(secs => :seconds))
     ON CONFLICT (key) DO UPDATE SET answer = coalesce(calls.answer, '{}') RETURNING answer"""
 )
@@ -31,6 +34,15 @@ _CLAIM = text(
 _ANSWER = text(
     """UPDATE sluice_functions.calls SET answer = :answer WHERE key = :key
     RETURNING set_config('synchronous_commit', replace(current_setting('synchronous_commit'), 'off', 'on'), true)"""
+)
+# A reversible call has a second row, which its undo can find. That counts the calls like it that stand.
+_STAND = text(
+    """INSERT INTO sluice_functions.calls AS calls VALUES (:key, '1', now() + make_interval(secs => :seconds))
+    ON CONFLICT (key) DO UPDATE SET answer = CAST(calls.answer AS int) + 1, expires = excluded.expires"""
+)
+_FALL = text(
+    """UPDATE sluice_functions.calls SET answer = CAST(answer AS int) - 1
+    WHERE key = :key AND answer <> '0' RETURNING key"""
 )
 _WRITTEN = text(
     """SELECT name FROM json_array_elements_text(CAST(:tables AS json)) name, LATERAL parse_ident(name) parts
@@ -41,7 +53,6 @@ _WRITTEN = text(
 )
 # These classes of SQLSTATE speak of the server or of a rival, and not of the call's arguments.
 _PASSING = ("08", "40", "53", "55P03", "57", "58")
-_NO_TRANSACTION = "25P01"
 
 
 def install(connection: Connection) -> None:
@@ -60,14 +71,10 @@ def install(connection: Connection) -> None:
         ) from error
 
 
-def _state_of(error: exc.DBAPIError) -> str | None:
-    return getattr(error.orig, "sqlstate", None) or getattr(error.orig, "pgcode", None)
-
-
 def is_passing(error: BaseException) -> bool:
     """Reports whether the same call may fare better later."""
     if isinstance(error, exc.DBAPIError):
-        state = _state_of(error)
+        state = state_of(error)
         return state.startswith(_PASSING) if state else isinstance(error, exc.OperationalError | exc.InterfaceError)
     return isinstance(error, Retry | exc.TimeoutError)
 
@@ -80,47 +87,79 @@ def refusal_of(error: Exception) -> Refused:
     return Refused(f"{type(cause).__name__}: {cause}")
 
 
-class KeyedRun:
-    """One run of a call or an undo. Each method takes the connection of its one transaction."""
+def note_call(connection: Connection, call: Invocation, result_json: str, lifetime: timedelta) -> None:
+    """Follows a reversible call, in its transaction."""
+    connection.execute(_STAND, {"key": _name_for_undo(call, result_json), "seconds": lifetime.total_seconds()})
 
-    def __init__(self, key: str, lifetime: timedelta, barred: Sequence[str]):
+
+def require_call(connection: Connection, undo: Invocation) -> None:
+    """Precedes an undo, in its transaction. Otherwise one could take back what a restored backup never had."""
+    if not connection.scalar(_FALL, {"key": _name_for_undo(undo, undo.result_json)}):
+        raise Refused(
+            "the database has no record of the call that this would undo. If a restore or a failover has lost that "
+            "call, nothing is left to undo. If it is older than twice its key_lifetime, undo it by hand"
+        )
+
+
+def _name_for_undo(invocation: Invocation, result_json: str) -> str:
+    """An undo is not told its call's key, but all of this."""
+    parts = [invocation.workflow, invocation.name, json.loads(invocation.arguments_json), json.loads(result_json)]
+    return "stands " + hashlib.sha256(json.dumps(parts, sort_keys=True).encode()).hexdigest()
+
+
+class KeyedRun:
+    """One run of a call or an undo."""
+
+    def __init__(self, fence: Fence, key: str, lifetime: timedelta, barred: Sequence[str]):
+        self._fence, self._connection = fence, fence.connection
         self._key, self._lifetime, self._barred = key, lifetime, barred
 
-    def begin(self, connection: Connection) -> str | None:
-        """Returns the answer of an earlier run, or None."""
+    def answer(self, run: Callable[[], str], *, may_refuse: bool) -> str:
+        """Returns an earlier run's answer, or else this one's, which stands once the transaction has committed."""
+        if (earlier := self._claim()) is not None:
+            return earlier
+        self._fence.admit()
         try:
-            connection.exec_driver_sql("SAVEPOINT sluice_call")
-        except exc.DBAPIError as error:
-            if _state_of(error) != _NO_TRANSACTION:
+            return self._accept(run())
+        except Exception as error:
+            if is_passing(error):
                 raise
-            raise Refused("its engine has the isolation level AUTOCOMMIT: give the Database one without") from error
-        answer: str | None = connection.scalar(_CLAIM, {"key": self._key, "seconds": self._lifetime.total_seconds()})
-        connection.exec_driver_sql("SAVEPOINT sluice_call")
+            if self._fence.take_back():
+                if not (may_refuse or isinstance(error, Refused)):
+                    raise
+                return self._refuse(refusal_of(error))
+            if not may_refuse:
+                raise TypeError(LEFT) from error
+            return self._claim() or self._refuse(Refused(LEFT))  # the key was free meanwhile
+
+    def _claim(self) -> str | None:
+        self._fence.begin(writes=True)
+        values = {"key": self._key, "seconds": self._lifetime.total_seconds()}
+        answer: str | None = self._connection.scalar(_CLAIM, values)
         return answer
 
-    def accept(self, connection: Connection, result: str) -> str:
+    def _accept(self, result: str) -> str:
         """Raises if a deferred constraint fails, or if the run has written a collection's table."""
-        connection.exec_driver_sql("SET CONSTRAINTS ALL IMMEDIATE")
-        if self._barred and (table := connection.scalar(_WRITTEN, {"tables": json.dumps(list(self._barred))})):
+        self._fence.dismiss()
+        self._connection.exec_driver_sql("SET CONSTRAINTS ALL IMMEDIATE")
+        if self._barred and (table := self._connection.scalar(_WRITTEN, {"tables": json.dumps(list(self._barred))})):
             raise Refused(
                 f"its session writes {table}, the table of a collection, where nothing would order that with the "
                 "collection's reads and writes: use a record tool. If this is another database's table of that name, "
                 "give the Database its service"
             )
-        return self._store(connection, {"result": result})
+        return self._store({"result": result})
 
-    def refuse(self, connection: Connection, refusal: Refused) -> str:
-        """Raises unless all that the run has done is taken back."""
-        connection.exec_driver_sql("ROLLBACK TO sluice_call")
+    def _refuse(self, refusal: Refused) -> str:
         try:
             data = encode(plain(refusal.data))
         except (TypeError, ValueError):
             data = "null"
-        return self._store(connection, {"refusal": str(refusal), "data": data})
+        return self._store({"refusal": str(refusal), "data": data})
 
-    def _store(self, connection: Connection, members: dict[str, str]) -> str:
+    def _store(self, members: dict[str, str]) -> str:
         answer = json.dumps(members)
-        connection.execute(_ANSWER, {"key": self._key, "answer": answer}).one()
+        self._connection.execute(_ANSWER, {"key": self._key, "answer": answer}).one()
         return answer
 
 

@@ -240,6 +240,8 @@ class AttemptState:
         begin = request.begin
         begin.attempt, begin.lease, begin.incarnation = self.info.id, self._lease, self._incarnations
         begin.receipts.extend(self._receipts)
+        if self.run.number > 1:
+            begin.run = self.run.number
         begin.patient = begin.patient and not self._incarnations and self.link.begins_unawaited
         if self._deadline < math.inf:
             begin.timeout_ms = max(_milliseconds(self._deadline - time.monotonic()), 1)

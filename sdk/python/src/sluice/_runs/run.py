@@ -8,7 +8,7 @@ from typing import Any
 from .. import sluice_pb2 as pb
 from .._errors import Code, SluiceError
 from .._types import Placeholder
-from .._values.json import same_value
+from .._values.json import Compared
 from .._wire.event import Event
 from .._wire.link import log
 from .._wire.shortcut import Shortcut
@@ -29,6 +29,11 @@ class MadeCall:
     tool: str
     arguments_json: str
     unset_json: str
+    _arguments: Compared | None = field(default=None, compare=False, repr=False)
+
+    def arguments(self) -> Compared:
+        self._arguments = self._arguments or Compared(self.arguments_json)
+        return self._arguments
 
     def identity(self) -> tuple[str, str, str]:
         return self.tool, self.arguments_json, self.unset_json
@@ -162,8 +167,9 @@ class Run:
 
     def has_made(self, tool: str, arguments_json: str, before: int | None = None) -> bool:
         """Reports whether the same call has taken effect in this run, or still may."""
-        made = [e.made.arguments_json for e in self.calls[:before] if e.made.tool == tool and e.may_stand()]
-        return any(same_value(each, arguments_json) for each in made)
+        asked = Compared(arguments_json)
+        made = [e.made for e in self.calls[:before] if e.made.tool == tool and e.may_stand()]
+        return any(each.arguments().same_value(asked) for each in made)
 
     def late_repeat(self) -> SluiceError | None:
         """Finds a change that was made twice by a tool which the client did not know to change anything.

@@ -24,6 +24,7 @@ from .._wire.link import log
 from .._wire.style import AWAITING, BLOCKING, Job, Style, finish, on_own_thread
 from .calls import Asked, ToolCall
 from .frame import Frame, Layer
+from .interruptions import is_from_outside
 from .provisional import later, stream_to
 from .scope import Scope
 from .snapshots import take_snapshot
@@ -169,8 +170,10 @@ class BaseTx:
             if cls._style is AWAITING and inspect.isawaitable(value):
                 value = await value
             _require_done(frame.name, value)
-        except BaseException:
+        except BaseException as error:
             frame.ended = "raised"
+            if frame.run.unfenced and not isinstance(error, Exception) and not is_from_outside(error):
+                frame.leave_fence()  # since SystemExit, for one, would pass every validation
             raise
         finally:
             running.clear()  # in the contexts that have been copied from this one too

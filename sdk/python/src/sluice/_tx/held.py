@@ -25,9 +25,11 @@ def held_in(result: Any, calls: Sequence[Entry]) -> list[Placeholder]:
     """Lists the held calls to which a tool's result refers, if that is a text or a dict."""
     if not isinstance(result, str | dict):
         return []
+    text = " ".join(part for _, part in parts(result) if isinstance(part, str)) if calls else ""
+    if "{{" not in text:
+        return []
     answers = [entry.answer for entry in calls if entry.answer and entry.answer.kind == pb.Answer.HELD]
     held = [Placeholder(decode(answer.value_json)) for answer in answers]
-    text = " ".join(part for _, part in parts(result) if isinstance(part, str)) if held else ""
     return [each for each in held if each in text or f"{each.removesuffix('}}')}." in text]
 
 

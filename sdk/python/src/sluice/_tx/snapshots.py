@@ -25,6 +25,7 @@ async def take_snapshot(
     frame: Frame, style: Style, function: Callable[[Any], Any], enter: Callable[[AttemptState], Any]
 ) -> Any:
     """`enter` calls the function. A closure may use any earlier answer, so the step is not pure."""
+    frame.leave_fence()  # also for a replay, whose tx knows of no fence
     state, codec = frame.state, _codec_of(_return_type(function))
     with Step(frame, SNAPSHOT_STEP, "reads", False) as step:
         try:
@@ -32,7 +33,6 @@ async def take_snapshot(
             if reads and (replayed := await _replay(state, reads, style, enter)):
                 (value,) = replayed
             else:
-                frame.leave_fence()
                 step.forget()
                 value, covered, calls = await Snapshot(state, style, enter).take()
                 reads = pack_reads(calls)

@@ -3,7 +3,6 @@
 import contextlib
 import copy
 import dataclasses
-import functools
 import re
 from collections import Counter, deque
 from collections.abc import Mapping
@@ -18,7 +17,7 @@ from .binary import WithBase64, places_in, to_base64
 from .classes import fields_in, nodes_of
 from .decimals import Fractions
 from .difference import as_declared, difference, has_long_number, rounded_number
-from .json import Omit, decode, dump_model, encode, is_plain
+from .json import EXACT_SCALARS, Omit, decode, dump_model, encode, is_plain
 from .parts import holds_itself, parts, unset_fields
 
 HOW_TO_KEEP = (
@@ -26,7 +25,7 @@ HOW_TO_KEEP = (
     "and a validator must leave its own result as it is"
 )
 
-_FRACTION = re.compile(r"\d[.eE]")
+FRACTION = re.compile(r"\d[.eE]")
 
 Aliases = Mapping[tuple[type, str], str]
 """By its class and its name, each field that has another name in JSON."""
@@ -86,7 +85,7 @@ class Codec:
         """Raises a `TypeError` or a `ValueError` if JSON would lose a part of the value. `whole` omits no field."""
         document = self.whole(value) if whole else self.shortened(value)
         text = encode(document, ordered=self._ordered)
-        if self._for_code and _FRACTION.search(text):
+        if self._for_code and FRACTION.search(text):
             text = encode(self.fractions.marked(document), ordered=self._ordered)
         return text.encode().decode()  # bad Unicode must fail here, and not on the stream
 
@@ -140,7 +139,7 @@ class Codec:
         return set()
 
     def _document(self, text: str) -> Any:
-        document = self.fractions.as_typed(decode(text)) if _FRACTION.search(text) else decode(text)
+        document = self.fractions.as_typed(decode(text)) if FRACTION.search(text) else decode(text)
         return self._bytes.decoded(document) if self._bytes else document
 
     def _validate(self, document: Any, **options: Any) -> Any:
@@ -196,11 +195,19 @@ def plain(value: Any, *, models: bool = False, omit: Omit | None = None, aliases
     """
     if value is None or isinstance(value, (str, int, float, Decimal)):
         return value
+
+    def convert(part: Any) -> Any:
+        is_scalar = part is None or type(part) in EXACT_SCALARS
+        return part if is_scalar else plain(part, models=models, omit=omit, aliases=aliases)
+
+    if type(value) is list:
+        return list(map(convert, value))
+    if type(value) is dict and all(type(key) is str for key in value):
+        return {key: convert(member) for key, member in value.items()}
     if isinstance(value, pydantic.BaseModel):
         return dump_model(value, omit, by_alias=aliases is not None) if models else value
     if isinstance(value, bytes | bytearray | memoryview):
         return to_base64(bytes(value))
-    convert = functools.partial(plain, models=models, omit=omit, aliases=aliases)
     if isinstance(value, list | tuple | deque):
         return [convert(item) for item in value]
     if isinstance(value, set | frozenset):
@@ -214,7 +221,8 @@ def plain(value: Any, *, models: bool = False, omit: Omit | None = None, aliases
         return members
     if dataclasses.is_dataclass(value) and not isinstance(value, type):
         names = [field.name for field in dataclasses.fields(value)]
-        return {(aliases or {}).get((type(value), name), name): convert(getattr(value, name)) for name in names}
+        spelled = [aliases.get((type(value), name), name) for name in names] if aliases else names
+        return {key: convert(getattr(value, name)) for key, name in zip(spelled, names, strict=True)}
     if hasattr(value, "get_secret_value") or hasattr(value, "__next__"):
         return value  # its JSON would be asterisks, or use it up
     try:

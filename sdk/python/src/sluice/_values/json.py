@@ -8,6 +8,7 @@ A fraction may be money, so it is decoded as a `Decimal`. A float that code hand
 """
 
 import dataclasses
+import functools
 import json
 import math
 from collections import deque
@@ -190,16 +191,33 @@ def decode_stored(text: str) -> Any:
 
 def same_value(a: str, b: str) -> bool:
     """Compares two JSON texts as a service would: 1 is 1.0, but is not true."""
-    return a == b or bool(_comparable(a) == _comparable(b))
+    return Compared(a).same_value(Compared(b))
 
 
-def same_but_for_nulls(a: str, b: str) -> bool:
-    """Is `same_value` for a service that takes a null member for an omitted one."""
+class Compared:
+    """A JSON text that is parsed once at most, however many others it is compared with."""
 
-    def without_nulls(members: dict[str, Any]) -> dict[str, Any]:
-        return {name: member for name, member in members.items() if member is not None}
+    def __init__(self, text: str):
+        self.text = text
 
-    return a == b or bool(_comparable(a, without_nulls) == _comparable(b, without_nulls))
+    def same_value(self, other: "Compared") -> bool:
+        return self.text == other.text or bool(self._value == other._value)
+
+    def same_but_for_nulls(self, other: "Compared") -> bool:
+        """Is for a service that takes a null member for an omitted one."""
+        return self.text == other.text or bool(self._without_nulls == other._without_nulls)
+
+    @functools.cached_property
+    def _value(self) -> Any:
+        return _comparable(self.text)
+
+    @functools.cached_property
+    def _without_nulls(self) -> Any:
+        return _comparable(self.text, _drop_nulls) if "null" in self.text else self._value
+
+
+def _drop_nulls(members: dict[str, Any]) -> dict[str, Any]:
+    return {name: member for name, member in members.items() if member is not None}
 
 
 def _comparable(text: str, hook: Callable[[dict[str, Any]], Any] | None = None) -> Any:

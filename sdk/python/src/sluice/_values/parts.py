@@ -16,23 +16,32 @@ Path = tuple[str | int, ...]
 Unset = list[tuple[list[str | int], list[str]]]
 """The place of each model that has fields which are not set, with their names."""
 
+_WITHOUT_PARTS = (str, int, float, type(None))
+
 
 def parts(value: Any, path: Path = (), outer: tuple[int, ...] = ()) -> Iterator[tuple[Path, Any]]:
     """Yields a value and all that it holds, each with its path, and each before its own parts."""
     yield path, value
-    if not isinstance(value, str | int | float) and id(value) not in outer:
+    if not isinstance(value, _WITHOUT_PARTS) and id(value) not in outer:
         for step, part in members(value):
-            yield from parts(part, (*path, step), (*outer, id(value)))
+            if isinstance(part, _WITHOUT_PARTS):
+                yield (*path, step), part
+            else:
+                yield from parts(part, (*path, step), (*outer, id(value)))
 
 
 def holds_itself(value: Any, outer: tuple[int, ...] = ()) -> bool:
     """Reports whether a value has a cycle, as a framework's context does."""
-    if isinstance(value, str | int | float):
+    if isinstance(value, _WITHOUT_PARTS):
         return False
     return id(value) in outer or any(holds_itself(part, (*outer, id(value))) for _, part in members(value))
 
 
 def members(value: Any) -> Iterable[tuple[str | int, Any]]:
+    if type(value) is dict:
+        return zip(map(str, value), value.values(), strict=True)
+    if type(value) is list:
+        return enumerate(value)
     if isinstance(value, pydantic.BaseModel):
         return pydantic.BaseModel.__iter__(value)  # its own class may iterate over something else
     if has_fields(value):

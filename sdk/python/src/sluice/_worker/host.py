@@ -21,7 +21,7 @@ from .._values.json import encode
 from .._wire.link import Link
 from .._wire.shortcut import shortcuts_of
 from .._wire.stream import Stream
-from .._wire.style import finish
+from .._wire.style import finish, start_on
 
 Handler = Callable[[pb.Invocation], Any]
 """Runs a function, and returns what `done` makes of its result. It may be a coroutine function."""
@@ -189,7 +189,7 @@ class Host:
                 self._threads.submit(context.run, self._run, stream, invocation, lambda asked: finish(handler(asked)))
             elif inspect.iscoroutinefunction(handler):
                 job = self._run_async(stream, invocation, handler)
-                context.run(asyncio.run_coroutine_threadsafe, job, self.event_loop())
+                context.run(start_on, self.event_loop(), job)
             else:
                 self._threads.submit(context.run, self._run, stream, invocation, handler)
         except RuntimeError as error:  # the loop has closed, or the interpreter is exiting

@@ -10,7 +10,6 @@ from langchain_core.messages import AIMessage, BaseMessage, convert_to_messages
 from langchain_core.runnables import RunnableConfig, ensure_config
 from langchain_core.runnables.config import merge_configs, var_child_runnable_config
 from langgraph.checkpoint.base import BaseCheckpointSaver
-from langgraph.checkpoint.memory import InMemorySaver
 from langgraph.pregel import Pregel
 from langgraph.types import Command, Interrupt, StateSnapshot
 
@@ -24,6 +23,7 @@ from ..._worker.client import BaseClient
 from ..alone import run_alone
 from ..loan import lend
 from ..run import describe_denial
+from .checkpoints import scratch_saver
 from .claims import ThreadClaims
 from .history import BufferedSaver, sole_use
 from .models import record_models
@@ -84,7 +84,7 @@ class Invocation:
             if loan.tx.submitted:  # a graph can go on from an interrupt only with a checkpointer
                 config = merge_configs({"configurable": {"thread_id": "workflow"}}, config)
             with run.entered():
-                return await self._play(run, style, InMemorySaver() if loan.tx.submitted else None, config)
+                return await self._play(run, style, scratch_saver() if loan.tx.submitted else None, config)
         claims = ThreadClaims(store, self._thread, loan.state, style)
         saver = BufferedSaver(store, self._config, isinstance(style, Blocking))
         with run.entered():

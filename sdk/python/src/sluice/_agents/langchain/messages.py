@@ -1,18 +1,42 @@
 """Reads LangChain's messages."""
 
 import itertools
+import json
 from collections.abc import Iterator, Mapping, Sequence
 from typing import Any
 
-from langchain_core.messages import AIMessage, BaseMessage, ToolCall, ToolMessage, convert_to_messages
+from langchain_core.load import dumpd
+from langchain_core.messages import (
+    AIMessage,
+    BaseMessage,
+    HumanMessage,
+    SystemMessage,
+    ToolCall,
+    ToolMessage,
+    convert_to_messages,
+)
 from langgraph.types import Command
 
 from ..._runs.assignment import digest
 from ..calls import Asked, Prompt
 from ..endings import why_cut
+from ..spellings import Contents
 
 ENDING_FIELDS = ("finish_reason", "stop_reason", "stopReason", "done_reason", "status")
 MADE_ID_LENGTH = 9  # which is the only one that Mistral takes
+
+
+def contents(message: Any) -> Contents | None:
+    """Only LangChain's own classes are known to be spelled from their fields alone."""
+    if type(message) not in (AIMessage, ToolMessage, HumanMessage, SystemMessage):
+        return None
+    return (type(message),), [vars(message), message.__pydantic_extra__]
+
+
+def as_shown(message: BaseMessage) -> str:
+    """Leaves out a message's id, which is random, and its token counts, which LangChain alters in a replay."""
+    fields = {name: value for name, value in dumpd(message)["kwargs"].items() if name not in ("id", "usage_metadata")}
+    return json.dumps(fields, sort_keys=True)
 
 
 def prompt_of(messages: Sequence[BaseMessage]) -> Prompt:

@@ -11,7 +11,6 @@ from typing import Any
 from weakref import WeakKeyDictionary
 
 from langchain_core.language_models import BaseChatModel
-from langchain_core.load import dumpd
 from langchain_core.messages import AIMessage, BaseMessage, message_to_dict, messages_from_dict
 from langchain_core.outputs import ChatGeneration, ChatResult
 
@@ -61,9 +60,9 @@ async def _respond(
     run_manager: Any = None,
     **options: Any,
 ) -> ChatResult:
-    shown = list(map(_as_shown, messages))
-    key = json.dumps([shown, _describe_request(run, model, stop, options)], sort_keys=True)
-    with run.responses.exchange("model", key, shown[-1:]) as exchange:
+    shown, rest = run.shown.of(messages), json.dumps(_describe_request(run, model, stop, options))
+    key = f"[[{', '.join(shown)}], {rest}]"  # recorded steps are known by this very text
+    with run.responses.exchange("model", key, list(map(json.loads, shown[-1:]))) as exchange:
         if exchange.recorded is not None:
             return ChatResult(generations=model._convert_cached_generations(_load(exchange.recorded)))
         task: Any = getattr(run_manager, "run_id", None)
@@ -78,11 +77,6 @@ async def _respond(
 def _load(text: str) -> list[Any]:
     stored = json.loads(text)
     return [ChatGeneration(message=messages_from_dict([message])[0], generation_info=info) for message, info in stored]
-
-
-def _as_shown(message: BaseMessage) -> Any:
-    """Leaves out a message's id, which is random, and its token counts, which LangChain alters in a replay."""
-    return {name: value for name, value in dumpd(message)["kwargs"].items() if name not in ("id", "usage_metadata")}
 
 
 def _describe_request(run: GraphRun, model: BaseChatModel, stop: list[str] | None, options: dict[str, Any]) -> str:

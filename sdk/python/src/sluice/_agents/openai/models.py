@@ -123,13 +123,13 @@ class _CheckedChunks:
 def _exchange(
     run: RunnerRun, model: agents.Model, request: dict[str, Any], suffix: str = ""
 ) -> AbstractContextManager[Exchange]:
-    run.take_request(request)
     latest = request["input"] if isinstance(request["input"], str) else request["input"][-1:]
     name = getattr(model, "model", type(model).__name__)
     return run.responses.exchange(f"model {name}{suffix}", _key(model, request), latest)
 
 
 async def _respond(run: RunnerRun, model: agents.Model, ask: Callable[[], Any], request: dict[str, Any]) -> Any:
+    prompt = run.take_request(request)
     with _exchange(run, model, request) as exchange:
         if exchange.recorded is not None:
             id, items = json.loads(exchange.recorded)
@@ -138,12 +138,12 @@ async def _respond(run: RunnerRun, model: agents.Model, ask: Callable[[], Any], 
         else:
             response = await run.persist(AWAITING, ask)
             exchange.fresh = json.dumps([response.response_id, [item.to_dict(mode="json") for item in response.output]])
-    run.take_response(response, request)
+    run.take_response(response, prompt)
     return response
 
 
 async def _stream(run: RunnerRun, model: agents.Model, ask: Callable[[], Any], request: dict[str, Any]) -> Any:
-    completed = None
+    prompt, completed = run.take_request(request), None
     with _exchange(run, model, request, " (streamed)") as exchange:
         recorded = exchange.recorded and responses.Response.model_construct(**json.loads(exchange.recorded))
         async with aclosing(_replay(recorded) if recorded else _persistent(run, ask)) as events:
@@ -155,7 +155,7 @@ async def _stream(run: RunnerRun, model: agents.Model, ask: Callable[[], Any], r
         if completed and not recorded:
             exchange.fresh = completed.response.to_json(indent=None)
     if completed:
-        run.take_response(completed.response, request)
+        run.take_response(completed.response, prompt)
         yield completed
 
 

@@ -40,18 +40,20 @@ class RunnerRun(AgentRun):
         watch_native_tools(current)
         _watch_guardrails()
 
-    def take_request(self, request: dict[str, Any]) -> None:
+    def take_request(self, request: dict[str, Any]) -> Prompt:
         self._require_finished_tools()
         for tool in request["tools"]:
             if isinstance(tool, agents.FunctionTool):
                 _watch(tool)
         self._handoffs.update(to.tool_name for to in request["handoffs"])
-        self.read(prompt_of(request))
+        prompt = prompt_of(request)
+        self.read(prompt)
+        return prompt
 
-    def take_response(self, response: Any, request: dict[str, Any]) -> None:
+    def take_response(self, response: Any, prompt: Prompt) -> None:
         hosted = [item for item in response.output if item.type == "shell_call_output"]  # perhaps of an earlier turn
         self.open_calls.close(Prompt([], [(item.call_id, None) for item in hosted], [], []))
-        turn = self.hear(calls_in(response), prompt_of(request))
+        turn = self.hear(calls_in(response), prompt)
         turn.discardable = False
         self._heard.append((response, turn))
         for call in turn.calls:

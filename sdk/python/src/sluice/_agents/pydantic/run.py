@@ -35,6 +35,7 @@ from ..endings import CUT_CALLS, EMPTY_ANSWER, NO_ENDING, why_cut
 from ..loan import Loan
 from ..responses import Exchange
 from ..run import AgentRun, NothingChanged, Use, describe, tell_refusal
+from ..spellings import Contents, Spellings
 from .providers import ending, lacks_ending, watch_clients
 
 # What a message says about its own making. It differs in each run, and no model is shown it.
@@ -70,6 +71,7 @@ class PydanticRun(AgentRun):
         self.approved: dict[str, str] = {}  # likewise, those that a person was asked about
         self.last: tuple[ModelResponse, Turn] | None = None  # the response to the latest request, unless that failed
         self._output_tools: frozenset[str] = frozenset()
+        self._shown = Spellings(_contents, _as_shown)
 
     def shown_arguments(self, call: ToolCallPart) -> str:
         arguments = self.arguments.get(call.tool_call_id)
@@ -94,12 +96,10 @@ class PydanticRun(AgentRun):
         watch_clients()
         self.last, self._output_tools = None, frozenset(tool.name for tool in asked.output_tools)
         self.read(_prompt(messages))
-        shown = [
-            {**_without_bookkeeping(message), "parts": list(map(_without_bookkeeping, message["parts"]))}
-            for message in ModelMessagesTypeAdapter.dump_python(messages, mode="json")
-        ]
-        request = [model.system, model.base_url, model.settings, settings, _RANDOM_ID.sub("", describe(asked)), shown]
-        return self.responses.exchange(f"model {model.model_name}", describe(request), shown[-1:])
+        shown = self._shown.of(messages)
+        rest = describe([model.system, model.base_url, model.settings, settings, _RANDOM_ID.sub("", describe(asked))])
+        request = f"{rest.removesuffix(']')}, [{', '.join(shown)}]]"  # recorded steps are known by this very text
+        return self.responses.exchange(f"model {model.model_name}", request, list(map(json.loads, shown[-1:])))
 
     def take_response(self, response: ModelResponse, messages: list[ModelMessage]) -> None:
         calls = _calls([response])
@@ -160,6 +160,21 @@ def _prompt(messages: list[ModelMessage]) -> Prompt:
 
 def _without_bookkeeping(fields: dict[str, Any]) -> dict[str, Any]:
     return {name: value for name, value in fields.items() if name not in _BOOKKEEPING}
+
+
+def _contents(message: ModelMessage) -> Contents | None:
+    """Only Pydantic AI's own classes are known to be spelled from their `vars` alone."""
+    own = [message, *message.parts]
+    if any(type(each).__module__ != ModelResponse.__module__ for each in own):
+        return None
+    fields = [_without_bookkeeping(vars(each)) for each in own]
+    del fields[0]["parts"]
+    return tuple(map(type, own)), fields
+
+
+def _as_shown(message: ModelMessage) -> str:
+    [dumped] = ModelMessagesTypeAdapter.dump_python([message], mode="json")
+    return json.dumps({**_without_bookkeeping(dumped), "parts": list(map(_without_bookkeeping, dumped["parts"]))})
 
 
 def _dump(response: ModelResponse) -> str:

@@ -1,0 +1,97 @@
+//go:build integration
+
+package pgdriver_test
+
+import (
+	"strings"
+	"testing"
+
+	"sluice/internal/gateway/driver"
+	"sluice/internal/transport/wire"
+)
+
+const takingLane = "cluster/s/1"
+
+func (l *lab) taking() *driver.Batch {
+	batch := l.batch(steps{l.add("stock/a", -1)})
+	batch.Lane = takingLane
+	return batch
+}
+
+func (l *lab) take() { l.wantVerdicts(l.finish(l.taking()), "accepted") }
+
+// restore returns once the server has ended that session.
+func (l *lab) restore(dump string) {
+	l.must(l.db.Psql(l, strings.NewReader(dump)))
+	l.await(func() bool {
+		return l.db.Text(l, "SELECT count(*) FROM pg_stat_activity WHERE datname = current_database() AND application_name = 'psql'") == "0"
+	})
+}
+
+// awaitProof does what a gateway does every second, until it has the answer for all of the lane's commits.
+func (l *lab) awaitProof(want driver.Kind) {
+	l.Helper()
+	floor := driver.Floor{Lanes: map[string]uint64{takingLane: l.after}}
+	var answer driver.Answer
+	l.await(func() bool {
+		answer = l.driver.Prove(l.Context(), soon(), floor)
+		return answer.Kind != driver.Retry
+	})
+	if answer.Kind != want {
+		l.Fatalf("the proof gets %v, want %v", answer, want)
+	}
+}
+
+// Each case empties every table of public, and loads a dump of its data.
+func TestAReloadOfDataIsNoticed(t *testing.T) {
+	dumpData := func(l *lab) string { return l.db.DumpSQL(l, "--schema=public", "--data-only") }
+	empty := func(l *lab) string {
+		return l.db.Text(l, "SELECT 'TRUNCATE ' || string_agg(tablename, ', ') || ';' FROM pg_tables WHERE schemaname = 'public'")
+	}
+	// Every commit takes one unit of a hundred.
+	wantNoFalseRecord := func(l *lab) {
+		l.driver.Prove(l.Context(), soon(), driver.Floor{})
+		if l.db.Text(l, "SELECT count(*) FROM sluice_progress, stock WHERE lane = $1 AND k = 'a' AND decided <> 100 - n", takingLane) != "0" {
+			l.Fatal("the reload goes unnoticed")
+		}
+	}
+	runAll(t, map[string]func(*lab){
+		"that is still running": func(l *lab) {
+			l.start(stockSchema, stockConfig)
+			l.take()
+			l.db.Run(l, empty(l))
+			if verdicts, _ := l.driver.Decide(l.Context(), soon(), l.taking()); len(verdicts) > 0 {
+				l.Fatal("the reload goes unnoticed")
+			}
+		},
+		"of an older dump": func(l *lab) {
+			l.start(stockSchema, stockConfig)
+			l.take()
+			dump := dumpData(l)
+			l.take()
+			l.restore(empty(l) + dump)
+			wantNoFalseRecord(l)
+		},
+		"right after an older, whole restore": func(l *lab) {
+			l.start(stockSchema, stockConfig)
+			l.take()
+			older := l.db.DumpSQL(l, "--clean")
+			l.take()
+			l.awaitProof(driver.Done)
+			l.restore(older + "RESET search_path;" + empty(l) + dumpData(l))
+			wantNoFalseRecord(l)
+		},
+	})
+}
+
+func TestALaneIsClosedAlthoughItsTablesHaveJustBeenDropped(t *testing.T) {
+	runAll(t, map[string]func(*lab){"at once": func(l *lab) {
+		l.start(stockSchema, stockConfig)
+		l.take()
+		l.driver.CloseLane(l.Context(), soon(), "cluster/s/0", &wire.StoppedIntent{}) // so the driver has seen its tables
+		l.db.Run(l, "DROP TABLE sluice_calls, sluice_progress, sluice_verdicts; DROP FUNCTION sluice_unexpected")
+		if applied, answer := l.driver.CloseLane(l.Context(), soon(), takingLane, &wire.StoppedIntent{}); applied || answer.Kind != driver.Done {
+			l.Fatal(applied, answer.Reason)
+		}
+	}})
+}
