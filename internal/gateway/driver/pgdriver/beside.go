@@ -23,6 +23,9 @@ import (
 const lookAroundSQL = `SELECT CASE WHEN pg_try_advisory_lock(key) THEN pg_advisory_unlock(key) ELSE false END
 	FROM hashtextextended($1, 0) key, pg_advisory_xact_lock_shared(key)`
 
+// awaitAloneSQL comes first in a follower, since a server frees the rows of the batch ahead a moment before its advisory lock.
+const awaitAloneSQL = `SELECT pg_advisory_unlock(key) FROM hashtextextended($1, 0) key, pg_advisory_lock(key)`
+
 // lookAround returns the query that follows the lock on a lane's row, if there are other databases.
 func (s *laneSession) lookAround(d *Driver, accompanied *bool) []query {
 	if !d.service.Joins {
@@ -36,10 +39,14 @@ func (s *laneSession) lookAround(d *Driver, accompanied *bool) []query {
 }
 
 // lookAroundFolded is lookAround for a fold. It fails if one of the intents must wait, which the other path then says.
-func (s *laneSession) lookAroundFolded(d *Driver, intents []driver.Intent) []query {
+func (s *laneSession) lookAroundFolded(d *Driver, intents []driver.Intent, follows bool) []query {
 	look := s.lookAround(d, new(bool))
-	if look != nil && slices.ContainsFunc(intents, mustBeAlone) {
-		look[0].sql = "SELECT sluice_unexpected() WHERE NOT (" + lookAroundSQL + ")"
+	if look == nil || !slices.ContainsFunc(intents, mustBeAlone) {
+		return look
+	}
+	look[0].sql = "SELECT sluice_unexpected() WHERE NOT (" + lookAroundSQL + ")"
+	if follows {
+		return []query{{sql: awaitAloneSQL, params: look[0].params}, look[0]}
 	}
 	return look
 }

@@ -21,8 +21,6 @@ const (
 	// sameVoteSQL locks a vote, and fails unless that is of a decision and has no later grant.
 	sameVoteSQL = `SELECT CASE WHEN intent_id = $2 AND last_grant <= $3 THEN 0 ELSE sluice_unexpected()::int END
 		FROM (SELECT) one LEFT JOIN (` + lockLaneSQL + `) vote ON true`
-	// awaitAloneSQL precedes lookAroundSQL, since a server frees the rows of the batch ahead a moment before its advisory lock.
-	awaitAloneSQL = `SELECT pg_advisory_unlock(key) FROM hashtextextended($1, 0) key, pg_advisory_lock(key)`
 )
 
 // partToGuard returns nil if a read would cost no more. A second participant could free its rows before this one had locked its own.
@@ -91,9 +89,6 @@ func (r *foldRun) sendGuarded(ctx context.Context, writes []query) error {
 	p := r.guarded
 	p.awaitHandOver()
 	p.pending = append(p.pending, query{sql: sameVoteSQL, params: texts(p.voteName(), number(p.decision.intentID), number(r.batch.Grant))})
-	if look := p.session.lookAround(p.driver, nil); look != nil {
-		p.pending = append(p.pending, query{sql: awaitAloneSQL, params: look[0].params})
-	}
 	p.pending = append(p.pending, query{sql: forgetSurprisesSQL})
 	probed := &fold{doubts: findCounters(slices.Clone(r.assumed))}
 	counters, _ := p.checkCounters(r.assumed)
