@@ -19,7 +19,7 @@ test-%:
 
 # Fills Go's cache for the checks that build the last release, so that compiling does not use up their time.
 compile-releases:
-	source=$$(mktemp -d); git archive 30ebb663 | tar -x -C $$source && go -C $$source build -trimpath -buildvcs=false ./cmd/sluice; \
+	source=$$(mktemp -d); git archive 0693ddee | tar -x -C $$source && go -C $$source build -trimpath -buildvcs=false ./cmd/sluice; \
 	status=$$?; rm -rf $$source; exit $$status
 
 # Likewise for the checks that step a node's clock. They change Go's package time, so all that imports it is compiled again.

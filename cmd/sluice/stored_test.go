@@ -24,7 +24,7 @@ import (
 )
 
 // paths lists, by their levels, the releases by way of which a cluster may come to this one.
-var paths = [][]int{{2, 3, 5}, {2, 3, 4, 5}, {3, 5}, {4, 5}, {5}}
+var paths = [][]int{{2, 3, 5, 6}, {3, 5, 6}, {4, 5, 6}, {6}}
 
 // A cluster is founded by one release. That and some later ones store work and are killed, and this one must find it all.
 func TestWhatEarlierReleasesStoredOpensWhole(t *testing.T) {
@@ -49,7 +49,7 @@ func TestWhatEarlierReleasesStoredOpensWhole(t *testing.T) {
 					backup := s.takeCheckpoint()
 					s.leaveWork(fmt.Sprint(level, "-log"), workers[level])
 					if level < wire.OldestLevel {
-						s.wantRefusalOfOldData(backup, map[bool]string{true: "0.2.0", false: "0.4.0"}[level == 2])
+						s.wantRefusalOfOldData(backup, map[int]string{2: "0.2.0", 3: "0.4.0", 4: "0.4.0", 5: "0.5.0"}[level])
 					}
 				}
 				s.openAsAdvised(testbuild.Sluice(t))

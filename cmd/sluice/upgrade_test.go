@@ -21,6 +21,7 @@ var releaseAt = map[int]string{
 	3: "7b7186fe82fdd554c2dd5d9a66fe3b117b854f4f",
 	4: "ae0300e56dd29f4a30d82b58853a3368d290ae27",
 	5: "30ebb6639fb62812685999d27871f5d379daa9db",
+	6: "0693ddeeacc732477b12a2c7175097a5143f96fb",
 }
 
 // buildRelease returns the executable of a commit, and the directory of its source.

@@ -18,7 +18,7 @@ import (
 func TestAWorkerOfAnOlderSDKIsRefusedByName(t *testing.T) {
 	t.Parallel()
 	c := start(t)
-	for _, level := range []uint32{0, wire.OldestLevel - 1} {
+	for _, level := range []uint32{0, wire.OldestWorkerLevel - 1} {
 		k := c.bareWorker("old", level)
 		begin := &api.Request{Body: &api.Request_Begin{Begin: &api.BeginRequest{Workflow: "w", Attempt: 1, Lease: k.lease}}}
 		for _, response := range []*api.Response{k.take(0, &api.Offer{}), k.ask(begin)} {
@@ -27,7 +27,7 @@ func TestAWorkerOfAnOlderSDKIsRefusedByName(t *testing.T) {
 			}
 		}
 	}
-	if refusal := c.bareWorker("last release", wire.OldestLevel).take(0, &api.Offer{}).GetError(); refusal != nil {
+	if refusal := c.bareWorker("last release", wire.OldestWorkerLevel).take(0, &api.Offer{}).GetError(); refusal != nil {
 		t.Errorf("a worker of the last release gets %v", refusal)
 	}
 }

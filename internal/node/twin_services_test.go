@@ -50,9 +50,9 @@ func TestTwoAddressesOfOneDatabaseAreRefusedBeforeAnyCommit(t *testing.T) {
 		must(t, c.apply(false, first, first+service("other", db.URL+"&dbname=template1")))
 	})
 	t.Run("in the file of an upgrade", func(t *testing.T) {
-		c := prepareWith(t, first+twin).launchAtLevel(5)
+		c := prepareWith(t, first+twin).launchAtLevel(wire.Level - 1)
 		c.await("the upgrade is refused", func() bool { return strings.Contains(c.curl("Upgrade", "{}").Raw, refusal) })
-		c.curl("Upgrade", "{}").fails(http.StatusBadRequest, "INVALID", "is at level 5")
+		c.curl("Upgrade", "{}").fails(http.StatusBadRequest, "INVALID", "is at level 6")
 		must(t, c.apply(false, twin, ""))
 		c.await("it finishes", func() bool { return c.curl("Upgrade", "{}").Get("level").Int() == wire.Level })
 	})
@@ -96,7 +96,7 @@ func TestAFileIsNotTakenUntilItsDatabasesHaveBeenCompared(t *testing.T) {
 		c, _, twin, isUp := prepareWith(t, "&dbname=template1")
 		c.text += twin
 		c.configure()
-		c.launchAtLevel(5)
+		c.launchAtLevel(wire.Level - 1)
 		c.await("the upgrade is refused", func() bool { return strings.Contains(c.curl("Upgrade", "{}").Raw, silence) })
 		isUp.Store(true)
 		c.await("it finishes", func() bool { return c.curl("Upgrade", "{}").Get("level").Int() == wire.Level })

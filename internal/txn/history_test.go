@@ -59,7 +59,7 @@ func playHistory(t *testing.T, seed uint64) {
 		s.checkUndoCounts()
 	}
 	if seed%2 == 0 {
-		play("start-at-level 5")
+		play("start-at-level 6")
 	}
 	play("given stock/1=9 bank/1=9 bank/2=0")
 	play("start-gateway 2")

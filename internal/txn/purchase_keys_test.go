@@ -55,19 +55,6 @@ func TestASlowedKeysSealsGoOnInTheirOrderWhileOtherKeysOwePurchases(t *testing.T
 	})
 }
 
-func TestPurchasesFromBeforeLevel6CountAgainstEveryKey(t *testing.T) {
-	w := newWorld(t)
-	w.step("start-at-level 5")
-	onSlowedKey(w, false)
-	if got := buyUnder(w, "quiet", 9); strings.Contains(got, "committed") {
-		t.Errorf("at level 5 a seal passes another key's:\n%s", got)
-	}
-	w.step("raise-level")
-	if got := w.playSeam("tick 100ms"); strings.Contains(got, "committed") {
-		t.Errorf("the slowed key's backlog is forgotten:\n%s", got)
-	}
-}
-
 func TestOnlyAFewSlowedKeysHaveQueuesAndTheNextTakesOneThatEmpties(t *testing.T) {
 	w := newWorld(t)
 	w.keepsTwin = true

@@ -54,7 +54,7 @@ func TestAHoldThatALostHistoryMayHaveUndoneIsNotUndoneAgainByAGiveUp(t *testing.
 	})
 	t.Run("the backup is from before an upgrade", func(t *testing.T) {
 		w := newWorld(t)
-		w.step("start-at-level 5")
+		w.step("start-at-level 6")
 		w.parkPurchase(false)
 		w.aheadMs = time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC).UnixMilli()
 		w.step("tick 100ms")
@@ -70,7 +70,7 @@ func TestTheHoldOfAPurchaseThatNoHistoryHasLostIsUndoneAtOnce(t *testing.T) {
 			w.parkPurchase(false)
 		},
 		"it commits before an upgrade": func(w *world) {
-			w.step("start-at-level 5")
+			w.step("start-at-level 6")
 			w.parkPurchase(false)
 			w.step("raise-level")
 		},

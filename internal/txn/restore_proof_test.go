@@ -104,7 +104,7 @@ func TestADecidingCallIsListedAfterARestoreAsItWasSent(t *testing.T) {
 }
 
 func TestARecoveryParksEachUnconfirmedCommitWithAllThatItOwes(t *testing.T) {
-	for _, level := range []string{"5", "6"} {
+	for _, level := range []string{"6", "7"} {
 		t.Run("level "+level, func(t *testing.T) {
 			w := newWorld(t)
 			w.playSeam("start-at-level "+level, "grant w", "take w slots=0")

@@ -55,7 +55,7 @@ func TestATombstoneDoesNotHideWhichSignalCounted(t *testing.T) {
 
 func TestAnUpgradedClusterKeepsItsIDsByDefault(t *testing.T) {
 	w := newWorld(t).withIDMemory(0)
-	w.wantStory("a.2: FORGOTTEN", "start-at-level 5", "raise-level", "a: seal", "tick 2h", "a.2: seal")
+	w.wantStory("a.2: FORGOTTEN", "start-at-level 6", "raise-level", "a: seal", "tick 2h", "a.2: seal")
 	w.withIDMemory(5*3600e6).wantStory("b.2: FORGOTTEN", "b: seal", "tick 2h", "b.2: seal")
 	w.wantStory("b.3: committed", "tick 4h", "b.3: seal")
 }

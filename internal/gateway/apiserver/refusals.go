@@ -14,13 +14,13 @@ import (
 // A refused heartbeat would only have that SDK dial again, and nobody would read the reason.
 func (st *stream) checkWorker(request *api.Request) *api.Error {
 	if h := request.GetHeartbeat(); h != nil {
-		st.isOutdated = h.Level < wire.OldestLevel
+		st.isOutdated = h.Level < wire.OldestWorkerLevel
 		return nil
 	}
 	if !st.isOutdated {
 		return nil
 	}
-	return api.Errorf(api.Error_INVALID, "this worker's heartbeats give a protocol level below %d, as an SDK before 0.4.0 does: upgrade its SDK", wire.OldestLevel)
+	return api.Errorf(api.Error_INVALID, "this worker's heartbeats give a protocol level below %d, as an SDK before 0.4.0 does: upgrade its SDK", wire.OldestWorkerLevel)
 }
 
 // checkOpen refuses work between a restore or a recovery and an operator's word: see txn's open.

@@ -32,6 +32,8 @@ type Pass struct {
 	Commits bool
 	// AtLevel5 says that the upgrade is not finished, so the guard and the pins of release 0.4.0 will do.
 	AtLevel5 bool
+	// AtLevel6 says that the upgrade is not finished, so a gateway of 0.5.0 may have to end this promise.
+	AtLevel6 bool
 }
 
 // LeavesEarlySteps reports whether the pass is the first of two applies.

@@ -8,7 +8,7 @@ import tempfile
 
 from cluster import HERE
 
-LAST_RELEASE = "30ebb663"
+LAST_RELEASE = "0693ddee"
 POISON = """package txn
 
 import ("bytes"; "os"; "google.golang.org/protobuf/proto"; "sluice/internal/transport/wire")

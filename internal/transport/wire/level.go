@@ -12,10 +12,13 @@ import "fmt"
 // CONTRIBUTING.md says how to make a change that needs a level.
 
 // Level is the newest that this build knows.
-const Level = 6
+const Level = 7
 
 // OldestLevel is the oldest that this build can work under, and whose data it opens.
-const OldestLevel = 5
+const OldestLevel = 6
+
+// OldestWorkerLevel is the least that a worker's heartbeats may give. No later level has changed what workers must send.
+const OldestWorkerLevel = 5
 
 // MayJoin reports whether a gateway that announces a level is let into a cluster. Replicas of every release agree on it.
 func MayJoin(announced, inForce uint32) bool { return inForce == announced || inForce == announced-1 }
@@ -36,10 +39,13 @@ func (e *LevelError) Error() string {
 
 // nextRelease names the newest release that opens data of an old level.
 func nextRelease(level uint32) string {
-	if level < 3 {
+	switch {
+	case level < 3:
 		return "0.2.0"
+	case level < 5:
+		return "0.4.0"
 	}
-	return "0.4.0"
+	return "0.5.0"
 }
 
 // RequireLevel stops a state machine, by panicking with a LevelError, unless this build knows a level. 0 is no level yet.

@@ -82,7 +82,7 @@ func BenchmarkAppend(b *testing.B) {
 func TestTheTailKeepsWhatAStandbyMayLack(t *testing.T) {
 	store := table.Memory{}
 	set, tail := open(store)
-	tail.log.Settings = &wire.Settings{Level: 5}
+	tail.log.Settings = &wire.Settings{Level: 6}
 	tail.Append(intent(1, TailBytes/4))
 	tail.NoteReplicated(&wire.Replicated{Database: "db", Last: new(uint64(1))})
 	for number := uint64(2); number <= 7; number++ {
@@ -103,7 +103,7 @@ func TestTheTailKeepsWhatAStandbyMayLack(t *testing.T) {
 	}
 
 	_, tail = open(store)
-	tail.log.Settings, tail.log.ClockUs = &wire.Settings{Level: 5}, TailUs+1
+	tail.log.Settings, tail.log.ClockUs = &wire.Settings{Level: 6}, TailUs+1
 	if tail.Lag("db") != wire.Floor_TOO_FAR_BEHIND || tail.Lag("other") != wire.Floor_NO_STANDBYS {
 		t.Errorf("the lags are %v and %v", tail.Lag("db"), tail.Lag("other"))
 	}

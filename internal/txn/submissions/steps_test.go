@@ -37,6 +37,7 @@ func (r *restartable) load() {
 }
 
 func (r *restartable) restart() {
+	r.log.Settings.Level = wire.Level
 	r.set.StartCheckpoint(r.store.Put)
 	for !r.set.StepCheckpoint(100) {
 	}
