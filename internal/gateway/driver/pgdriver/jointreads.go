@@ -152,7 +152,8 @@ func (p *part) hold(ctx context.Context, conn *pgconn.PgConn, reads []*driver.St
 		}
 		queries = append(queries, query{sql: lock, params: r.segments, guards: errWrittenByTheBatch})
 	}
-	queries = append(queries, query{sql: durableSQL}, query{sql: "PREPARE TRANSACTION " + quoteText(p.holdersName()), parseAgain: true})
+	var at position
+	queries = append(queries, query{sql: durableSQL}, p.driver.primary.commitQuery("PREPARE TRANSACTION "+quoteText(p.holdersName()), &at))
 	if _, err := exchange(ctx, conn, queries...); err != nil {
 		_, _ = exchange(ctx, conn, query{sql: "ROLLBACK"}) // or else the pool drops the connection
 		return err
@@ -161,7 +162,7 @@ func (p *part) hold(ctx context.Context, conn *pgconn.PgConn, reads []*driver.St
 	if !p.driver.primary.has(conn) || !p.driver.primary.has(p.session.conn) {
 		return errOldServer
 	}
-	return p.driver.primary.awaitStandbys(ctx, conn)
+	return p.driver.primary.awaitStandbys(ctx, conn, at)
 }
 
 // holdersRow is one that was committed before the try began.

@@ -26,18 +26,18 @@ type listener struct {
 	running atomic.Bool
 	wanted  atomic.Pointer[time.Time] // when a commit last left
 	refused atomic.Bool               // the server does not take listenSQL
-	heard   atomic.Pointer[position]
+	heard   atomic.Pointer[hearing]
 }
 
-// position is an answer of the present spell's. Its zero value is none.
-type position struct {
+// hearing is an answer of the present spell's. Its zero value is none.
+type hearing struct {
 	follows  string
 	received uint64
 	outdated chan struct{}
 }
 
 func (l *listener) tell(follows string, received uint64) {
-	if old := l.heard.Swap(&position{follows, received, make(chan struct{})}); old != nil {
+	if old := l.heard.Swap(&hearing{follows, received, make(chan struct{})}); old != nil {
 		close(old.outdated)
 	}
 }

@@ -29,7 +29,7 @@ var errWasLocal = errors.New("its primary has begun to wait for a client that it
 //	a standby that is not listed becomes synchronous     a local commit is confirmed without it, and it is promoted
 //
 // If the server has one standby, whatever a listed one has received has passed through that. Of several, the listed ones may all stream from the same.
-func (p *primary) noteSenders(session *prepared, end *logEnd, listed int) error {
+func (p *primary) noteSenders(at position, end *logEnd, listed int) error {
 	s := &end.senders
 	awaited, names := parseStandbyNames(s.standbyNames)
 	candidates := slices.DeleteFunc(slices.Clone(s.standbys), func(client string) bool { return isPassedOver(names, client) })
@@ -37,7 +37,7 @@ func (p *primary) noteSenders(session *prepared, end *logEnd, listed int) error 
 		p.askedAll.Store(&askedAll{end.started})
 		return nil
 	}
-	if p.askedAll.Store(nil); session.isLocal && len(names) > 0 {
+	if p.askedAll.Store(nil); at.isLocal && len(names) > 0 {
 		return errWasLocal
 	}
 	return nil

@@ -2,13 +2,12 @@ package pgdriver
 
 import (
 	"context"
-	"slices"
 	"strings"
 
 	"github.com/jackc/pgx/v5/pgconn"
 )
 
-// What a commit waits for (standbys.go) is read right behind that commit, in the same round trip.
+// What a commit waits for (standbys.go) is read right behind that commit, in the same round trip (position.go).
 
 // flushedSQL returns the end of all that has been committed, and the notes of runs and primaries.
 const flushedSQL = `SELECT pg_catalog.pg_current_wal_flush_lsn() - '0/0', ` + timelineSQL + `, lane, ` + isOriginalSQL + `
@@ -58,37 +57,4 @@ func (p *primary) readLogEnd(ctx context.Context, conn *pgconn.PgConn) (*logEnd,
 	}
 	_, err := exchange(ctx, conn, queries...)
 	return end, err
-}
-
-// lastLogEnd is readLogEnd, unless a session's last round trip has ended with that.
-func (p *primary) lastLogEnd(ctx context.Context, conn *pgconn.PgConn) (*logEnd, error) {
-	if state := preparedOn(conn); state.logEnd != nil && state.logEnd.started == state.server && state.server == p.present().started {
-		return state.logEnd, nil
-	}
-	return p.readLogEnd(ctx, conn)
-}
-
-// logEndBehind is newLogEnd if some queries of a lane's session end with a commit that will be waited for. Otherwise it returns nil.
-func (s *prepared) logEndBehind(queries []query) (*logEnd, []query) {
-	if s.primary == nil || len(queries) == 0 {
-		return nil, nil
-	}
-	last := queries[len(queries)-1].sql
-	if commits := strings.HasPrefix(last, "COMMIT") || strings.HasPrefix(last, "PREPARE TRANSACTION"); !commits || !s.primary.waitsForStandbys() {
-		return nil, nil
-	}
-	return s.primary.newLogEnd()
-}
-
-// resetAndAwaitStandbys follows a commit in one of the pool's sessions, whose reset then carries the questions.
-func (p *primary) resetAndAwaitStandbys(ctx context.Context, conn *pgconn.PgConn) error {
-	if !p.waitsForStandbys() {
-		return nil
-	}
-	end, queries := p.newLogEnd()
-	if _, err := exchange(ctx, conn, slices.Concat(resetSession(conn), queries)...); err != nil {
-		return err
-	}
-	preparedOn(conn).isReset, preparedOn(conn).logEnd = true, end
-	return p.awaitStandbys(ctx, conn)
 }

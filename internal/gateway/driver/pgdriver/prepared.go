@@ -58,8 +58,12 @@ func subordinateLiteral(vote string, token uint64) string {
 	return fmt.Sprintf("'sluice %.16x %d'", sha256.Sum256([]byte(vote)), token)
 }
 
+func endingSQL(how, vote string, token uint64) string {
+	return how + " PREPARED " + subordinateLiteral(vote, token)
+}
+
 func endPrepared(ctx context.Context, conn *pgconn.PgConn, how, vote string, token uint64) error {
-	_, err := exchange(ctx, conn, query{sql: how + " PREPARED " + subordinateLiteral(vote, token), parseAgain: true})
+	_, err := exchange(ctx, conn, query{sql: endingSQL(how, vote, token), parseAgain: true})
 	return err
 }
 
@@ -91,12 +95,7 @@ func (d *Driver) ask(ctx context.Context, queries ...query) error {
 
 // askPresent is ask for an answer that an old primary must not give. It costs a round trip to the witness.
 func (d *Driver) askPresent(ctx context.Context, queries ...query) error {
-	return d.borrowBy(ctx, d.pool.Acquire, func(conn *pgconn.PgConn) error {
-		if _, err := exchange(ctx, conn, queries...); err != nil {
-			return err
-		}
-		return d.primary.vouchFor(ctx, conn)
-	})
+	return d.borrowBy(ctx, d.pool.Acquire, func(conn *pgconn.PgConn) error { return d.primary.vouchFor(ctx, conn, queries...) })
 }
 
 // Prepared implements driver.Joiner.
@@ -136,8 +135,7 @@ func (d *Driver) Finish(ctx context.Context, deadline time.Time, lane string, ot
 	if err := participant.ask(ctx, list, readRow(name, &before)); err != nil {
 		return participant.unfinished(err)
 	}
-	// The write makes the decision durable, as in laneSession.recall.
-	err := d.askPresent(ctx, query{sql: fenceSQL, params: texts(lane, decisionRow)}, readRow(decisionRow, &decision), query{sql: durableSQL})
+	err := d.askPresent(ctx, query{sql: fenceSQL, params: texts(lane, decisionRow)}, readRow(decisionRow, &decision))
 	switch {
 	case err != nil:
 		answer := d.unfinished(err)
@@ -156,10 +154,7 @@ func (d *Driver) Finish(ctx context.Context, deadline time.Time, lane string, ot
 		}
 		touch := readRow(name, &after)
 		touch.sql = touchRowSQL
-		if _, err := exchange(ctx, conn, touch, query{sql: durableSQL}); err != nil {
-			return err
-		}
-		return participant.primary.vouchFor(ctx, conn)
+		return participant.primary.vouchFor(ctx, conn, touch)
 	})
 	switch {
 	case err != nil:

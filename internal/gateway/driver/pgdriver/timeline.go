@@ -88,11 +88,12 @@ func (p *primary) confirmTerm(ctx context.Context, term uint64) error {
 	return nil
 }
 
-// vouchFor fails unless a session's server had no known successor when it gave all its answers so far. Otherwise:
+// vouchFor commits some queries in an idle session (commitOwn). It fails unless the standbys then have all that the session
+// has seen, and its server had no known successor when it gave all its answers so far. Otherwise:
 //
 //	a promoted coordinator commits A, and its subordinate stays prepared     a sweep asks the old primary, and rolls that back
-func (p *primary) vouchFor(ctx context.Context, conn *pgconn.PgConn) error {
-	if err := p.awaitStandbys(ctx, conn); err != nil {
+func (p *primary) vouchFor(ctx context.Context, conn *pgconn.PgConn, queries ...query) error {
+	if err := p.commitOwn(ctx, conn, queries...); err != nil {
 		return err
 	}
 	p.mu.Lock()
