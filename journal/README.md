@@ -147,6 +147,7 @@ Entries keep the words of their time. [words](words.md) translates them. The dev
 
 | the cluster, and operating it | |
 | --- | --- |
+| [local-accounts](local-accounts.md) | why the kernel, and no secret, says who may configure a gateway that has no tokens |
 | [callers](callers.md) | why the log knows each token's owner |
 | [orderer](orderer.md) | the state machine in parts; pooled rows; what its one thread still costs; an entry that stops every replica |
 | [storage](storage.md), [transport](transport.md) | the log and checkpoints; the links between nodes |

@@ -23,6 +23,7 @@ import (
 	"sluice/internal/lab/tape"
 	"sluice/internal/node"
 	"sluice/internal/replica"
+	"sluice/internal/transport/account"
 	"sluice/internal/transport/auth"
 	"sluice/internal/transport/socket"
 )
@@ -98,6 +99,9 @@ func serveCommand() *cobra.Command {
 func (f *serveFlags) serve(ctx context.Context) error {
 	if f.replica.Cluster == "" {
 		return errors.New("--cluster is empty: give the cluster's name")
+	}
+	if f.insecure {
+		account.TrustAll()
 	}
 	f.gateway.Cluster, f.isGateway = f.replica.Cluster, f.isGateway || f.gateway.Local || f.config != ""
 	roster, err := newRoster(strings.Join(f.replicas, ","))

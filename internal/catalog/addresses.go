@@ -60,14 +60,14 @@ func (c *Catalog) exposedCredentials() (mistakes []string) {
 	for _, service := range inOrder(c.Services) {
 		add := func(key, safeWay string) {
 			mistakes = append(mistakes, fmt.Sprintf("services.%s.%s: would send credentials to another machine without verified TLS: %s, "+
-				"or trust_network = true if something else protects the connection", service.Name, key, safeWay))
+				"or name the variables that are no secret under public, or say trust_network = true if something else protects the connection", service.Name, key, safeWay))
 		}
 		if service.trustsNetwork {
 			continue
 		}
 		if service.Driver == DriverPostgres {
 			config, hosts := service.Postgres.hosts()
-			if slices.ContainsFunc(hosts, isUnverified) && config.Password != "" {
+			if slices.ContainsFunc(hosts, isUnverified) && (config.Password != "" || len(service.Credentials) > 0) {
 				add("url", "add sslmode=verify-full, with sslrootcert for a private authority")
 			}
 		}
@@ -90,7 +90,7 @@ func (s *Service) sendsCredentials() bool {
 			return true
 		}
 	}
-	return s.HTTP.Access.OAuth != nil || s.HTTP.Access.TokenFile != "" || slices.ContainsFunc(append(keysIn(s.HTTP.URL), s.Credentials...), isGiven)
+	return s.secretInURL || s.HTTP.Access.OAuth != nil || s.HTTP.Access.TokenFile != "" || slices.ContainsFunc(append(keysIn(s.HTTP.URL), s.Credentials...), isGiven)
 }
 
 // everyRequest may have nil entries.

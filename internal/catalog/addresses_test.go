@@ -32,6 +32,9 @@ func TestTwoServicesCannotHaveOneDatabase(t *testing.T) {
 func TestCredentialsLeaveTheMachineOnlyForAVerifiedServer(t *testing.T) {
 	withoutPostgresSettings(t)
 	t.Setenv("WORD", "hunter2")
+	t.Setenv("ESCAPED", "hunter2%2F")
+	t.Setenv("HOOK", "http://s/hooks/hunter2")
+	t.Setenv("HOST", "http://s/")
 	const sql, header = "driver = 'postgres'\nurl = 'postgres://", "\nheaders.Authorization = 'Bearer ${WORD}'"
 	const oauth = "\noauth = { client_id = 'a', client_secret = '${WORD}', url = "
 	for service, isExposed := range map[string]bool{
@@ -47,6 +50,12 @@ func TestCredentialsLeaveTheMachineOnlyForAVerifiedServer(t *testing.T) {
 		"url = 'http://s'\nheaders.X-Who = '${WORD}'": true,
 		"url = 'http://ann:hunter2@s'":                true,
 		"url = 'http://s?token=${WORD}'":              true,
+		"url = 'http://s?${WORD}'":                    true,
+		"url = 'http://s/${ESCAPED}'":                 true,
+		"url = '${HOOK}'":                             true,
+		"url = '${HOOK}'\npublic = ['HOOK']":          false,
+		"url = '${HOST}v1'":                           false,
+		sql + "ann@s/db?options=${WORD}'":             true,
 		"url = 'http://s'\ntoken_file = 'f'":          true,
 		"url = 'https://s'" + oauth + "'https://o' }": false,
 		"url = 'https://s'" + oauth + "'http://o' }":  true,

@@ -121,6 +121,7 @@ type Service struct {
 	// Keys are the values whose place or variable is named like a credential's. They are secret even if they are short.
 	Keys              []string
 	public            []string // the variables that are plain settings
+	secretInURL       bool     // another variable gives some of its path or query
 	function          string   // of a hosted service: its name without its version
 	refusal           refusal  // of its buffered writes
 	declaresDedupe    bool

@@ -18,7 +18,7 @@ var keyPattern = regexp.MustCompile(`(?i)(auth|authorization|cookie|credentials?
 func expand(t *table, key string, service *Service) (text string, complete bool) {
 	complete = true
 	text = variablePattern.ReplaceAllStringFunc(t.text(key, ""), func(variable string) string {
-		name := variable[2 : len(variable)-1]
+		name := nameOf(variable)
 		value := os.Getenv(name)
 		if value == "" {
 			t.failf(key, "the environment variable %s is not set", name)
@@ -40,6 +40,7 @@ func expand(t *table, key string, service *Service) (text string, complete bool)
 }
 
 var (
+	inTarget   = regexp.MustCompile(`://[^/?]*(\?|/.)`)
 	pastHost   = regexp.MustCompile(`://[^/?]*[/?]`)
 	namingHost = regexp.MustCompile(`[?&](user|host|hostaddr|port)=[^&]*$`)
 )
@@ -47,10 +48,9 @@ var (
 // variablesAfterHost returns the values of the variables in the path and the query of a PostgreSQL URL, apart from those
 // that name its user or its host there. It goes by their places, since a user and a database often have one name.
 func variablesAfterHost(address string, public []string) (values []string) {
-	valueOf := func(variable string) string { return os.Getenv(variable[2 : len(variable)-1]) }
 	for _, at := range variablePattern.FindAllStringIndex(address, -1) {
 		before, variable := variablePattern.ReplaceAllStringFunc(address[:at[0]], valueOf), address[at[0]:at[1]]
-		if !pastHost.MatchString(before) || namingHost.MatchString(before) || slices.Contains(public, variable[2:len(variable)-1]) {
+		if !pastHost.MatchString(before) || namingHost.MatchString(before) || slices.Contains(public, nameOf(variable)) {
 			continue
 		}
 		values = append(values, valueOf(variable))
@@ -61,7 +61,19 @@ func variablesAfterHost(address string, public []string) (values []string) {
 	return slices.Compact(values)
 }
 
+// hasSecretInTarget reports whether a variable gives any of an HTTP URL's path or query. It goes by their places, and not by their names:
+// all of a webhook's URL is often one variable, whose path is the password.
+func hasSecretInTarget(address string, public []string) bool {
+	return slices.ContainsFunc(variablePattern.FindAllStringIndex(address, -1), func(at []int) bool {
+		return !slices.Contains(public, nameOf(address[at[0]:at[1]])) && inTarget.MatchString(variablePattern.ReplaceAllStringFunc(address[:at[1]], valueOf))
+	})
+}
+
+func nameOf(variable string) string  { return variable[2 : len(variable)-1] }
+func valueOf(variable string) string { return os.Getenv(nameOf(variable)) }
+
 func parseURL(t *table, service *Service, schemes ...string) *url.URL {
+	service.secretInURL = service.secretInURL || hasSecretInTarget(t.text("url", ""), service.public)
 	text, complete := expand(t, "url", service)
 	parsed, err := url.Parse(text)
 	if complete && (err != nil || !slices.Contains(schemes, parsed.Scheme) || parsed.Hostname() == "") {

@@ -2,6 +2,8 @@ package apiserver
 
 import (
 	"context"
+	"errors"
+	"net"
 	"net/http"
 	"path"
 	"strings"
@@ -9,11 +11,13 @@ import (
 	"sync/atomic"
 
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 	"google.golang.org/grpc/tap"
 
 	"sluice/api"
 	"sluice/internal/gateway/run"
+	"sluice/internal/transport/account"
 	"sluice/internal/transport/auth"
 	"sluice/internal/transport/httpjson"
 	"sluice/internal/transport/wire"
@@ -78,6 +82,12 @@ func (s *server) admit(ctx context.Context, method, authorization, cluster strin
 	case !token.May(method):
 		return nil, status.Errorf(codes.PermissionDenied, "token %s is a %s's, and may not call %.40q", token.Name, token.Role, method)
 	}
+	if s.Tokens == nil && usesOwnRights[method] {
+		if err := checkAccount(ctx); err != nil {
+			return nil, status.Errorf(codes.PermissionDenied, "%v. A gateway without --tokens takes %s only from its own account: "+
+				"run the command under that account, or start the gateway with --tokens", err, method)
+		}
+	}
 	if named, err := s.checkCluster(cluster, authorization); err != nil {
 		return nil, err
 	} else if !named && startsWork[method] {
@@ -87,6 +97,23 @@ func (s *server) admit(ctx context.Context, method, authorization, cluster strin
 		return nil, status.Error(codes.PermissionDenied, why.Error())
 	}
 	return context.WithValue(ctx, callerKey{}, s.callerWith(token)), nil
+}
+
+// usesOwnRights has the methods by which a caller chooses what the nodes run, read or connect to.
+var usesOwnRights = map[string]bool{"Configure": true, "AddHome": true}
+
+// checkAccount stands in for an operator's token.
+func checkAccount(ctx context.Context) error {
+	from, ok := peer.FromContext(ctx)
+	if !ok {
+		return errors.New("the caller's address is not known")
+	}
+	return account.CheckCaller(from.LocalAddr, from.Addr)
+}
+
+// withPeer gives the requests of an HTTP connection what gRPC gives its own.
+func withPeer(ctx context.Context, conn net.Conn) context.Context {
+	return peer.NewContext(ctx, &peer.Peer{Addr: conn.RemoteAddr(), LocalAddr: conn.LocalAddr()})
 }
 
 // lacksTokens reports whether other gateways have been given tokens since this one joined without.

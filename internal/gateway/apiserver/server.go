@@ -35,7 +35,7 @@ const (
 
 // Config says whom a gateway serves, and how it stops.
 type Config struct {
-	Tokens *auth.Tokens  // nil lets anyone do anything
+	Tokens *auth.Tokens  // nil lets anyone do anything but configure it
 	Drain  time.Duration // the longest that it may take to hand its work on; 0 stops at once
 	// IdleTimeout is how long an HTTP or gRPC connection may have no request. The default is [auth.DefaultIdleTimeout].
 	IdleTimeout time.Duration
@@ -101,6 +101,7 @@ func Serve(stop context.Context, g *gateway.Gateway, sched *scheduler.Scheduler,
 		grpc.MaxHeaderListSize(auth.MaxHeaderBytes), grpc.ChainUnaryInterceptor(codec.StatusInterceptor, pacedCalls(sched.Yield)))...)
 	s.register(guarded{ServiceRegistrar: rpc, protobuf: true, catalog: g.Catalog})
 	web := auth.HTTPServer(s.routes(), s.IdleTimeout)
+	web.ConnContext = withPeer
 
 	port := cmux.New(&pacedAccepts{Listener: listener, yield: sched.Yield})
 	port.SetReadTimeout(greetingTimeout)

@@ -2,6 +2,7 @@ package link
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/json"
@@ -11,6 +12,7 @@ import (
 
 	"sluice/internal/replica/core"
 	"sluice/internal/replica/health"
+	"sluice/internal/transport/account"
 	"sluice/internal/transport/auth"
 	"sluice/internal/transport/socket"
 	"sluice/internal/transport/wire"
@@ -70,6 +72,12 @@ func Dial(ctx context.Context, addr string, secure *tls.Config, g Greeting) (*Co
 	if err != nil {
 		return nil, core.Status{}, err
 	}
+	if isNode := g.From != 0; isNode && secure == nil { // an operator's command may be root's, and obeys no replica
+		if err := account.CheckListener(tcp.RemoteAddr()); err != nil {
+			_ = tcp.Close()
+			return nil, core.Status{}, fmt.Errorf("replica at %s: %w. %s", addr, err, oneAccount)
+		}
+	}
 	writeBuffer := socket.NewWriteBuffer(tcp)
 	var stream net.Conn = writeBuffer
 	if secure != nil {
@@ -118,6 +126,19 @@ func (c *Conn) ReadStatus() (status core.Status, err error) {
 	return status, json.Unmarshal(payload, &status)
 }
 
+const oneAccount = "Without --certs, the nodes and the commands that reach a replica must all run under one account"
+
+// checkAccount stands in for a caller's certificate.
+func checkAccount(tcp net.Conn, secure *tls.Config) error {
+	if secure != nil {
+		return nil
+	}
+	if err := account.CheckCaller(tcp.LocalAddr(), tcp.RemoteAddr()); err != nil {
+		return fmt.Errorf("%w. %s", err, oneAccount)
+	}
+	return nil
+}
+
 // Accept reads the greeting of a new connection to replica id. The caller must
 // send a Status first. The connection is closed when ctx ends.
 func Accept(ctx context.Context, tcp net.Conn, secure *tls.Config, id uint64, own Membership) (*Conn, Greeting, error) {
@@ -133,7 +154,7 @@ func Accept(ctx context.Context, tcp net.Conn, secure *tls.Config, id uint64, ow
 		c.Close()
 		return nil, g, err
 	}
-	switch err = json.Unmarshal(payload, &g); {
+	switch err = cmp.Or(checkAccount(tcp, secure), json.Unmarshal(payload, &g)); {
 	case err != nil:
 	case g.Version != version:
 		err = fmt.Errorf("this replica speaks version %d, not %d", version, g.Version)
