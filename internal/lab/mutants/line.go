@@ -23,7 +23,7 @@ func init() {
 		one("open-follower-proves-no-new-floor", "internal/gateway/relay/open.go", "|| !f.hasLanesFloors() {", "{"),
 		one("numbered-row-is-early", postgres+"foldearly.go", "(r.start != nil || !t.Numbered)", "true"),
 		one("second-try-meets-its-follower", postgres+"lane.go", "if batch.Place().GoAlone(ctx); len", "if len"),
-		one("local-commit-passes-a-new-standby", postgres+"localcommits.go", "session.isLocal && len(names) > 0", "false"),
+		one("local-commit-passes-a-new-standby", postgres+"localcommits.go", "at.isLocal && len(names) > 0", "false"),
 		one("counter-is-not-checked", postgres+"foldcounter.go", "range counters {", "range counters[:0] {"),
 		one("frozen-follower-keeps-its-rows", postgres+"lane.go", "d.evictFollowers(batch)", "_ = d.evictFollowers"),
 	)
