@@ -213,7 +213,7 @@ func addressOf(machine string) string { return machine + ":1" }
 
 type addr string
 
-func (addr) Network() string  { return "tcp" }
+func (addr) Network() string  { return "memory" }
 func (a addr) String() string { return string(a) }
 
 type listener struct {

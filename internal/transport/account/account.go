@@ -46,10 +46,10 @@ func CheckListener(remote net.Addr) error {
 type socket struct{ own, peer netip.AddrPort }
 
 func isChecked(address net.Addr) bool {
-	return addressOf(address).Addr().IsLoopback() && !trustsAll.Load()
+	return address.Network() == "tcp" && addressOf(address).Addr().IsLoopback() && !trustsAll.Load()
 }
 
-// addressOf returns the zero value for a connection in memory.
+// addressOf goes by the text, since servers wrap their addresses.
 func addressOf(address net.Addr) netip.AddrPort {
 	parsed, _ := netip.ParseAddrPort(address.String())
 	return parsed
