@@ -59,9 +59,9 @@ packages_with = $(addprefix ./,$(sort $(dir $(shell git grep -l $(1) -- '*.go'))
 test-full-load: postgres
 	go test -count 1 -timeout 30m -tags repro,large ./internal/lab/repro -run PostgresBacklog
 
-# The slow scripts of fixed bugs, whose quicker tests are in `make test`. Two need PostgreSQL 18, whose programs PG_BIN must name.
+# The scripts that are slow or may have a race. Those of open bugs are expected to fail. Two need PostgreSQL 18, whose programs PG_BIN must name.
 test-slow-stories: build postgres sdk/python/.venv/installed typescript
-	go test -count 1 -timeout 60m -parallel 4 -tags repro,large ./internal/lab/repro/stories -run SlowStories
+	go test -count 1 -timeout 120m -parallel 4 -tags repro,large ./internal/lab/repro/stories -run SlowStories
 
 # Checks the promises from outside, while real nodes fail under load: see internal/lab/outside/README.md. For example,
 # make outside ARGS="--trials chaos expiry --minutes 1"

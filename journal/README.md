@@ -186,6 +186,7 @@ Entries keep the words of their time. [words](words.md) translates them. The dev
 
 | bugs and evidence | |
 | --- | --- |
+| [open-bugs](open-bugs.md) | the open bugs that have a test, by cause |
 | [open-reports](open-reports.md) | what is reported to be wrong, and has no test yet |
 | [verdicts](verdicts.md) | which promises have been tried from outside, and how |
 | [bugs](bugs.md), [bugs/](bugs) | every bug that a test or a reader found: until 1ecd375 in one file, and since then in a file each |

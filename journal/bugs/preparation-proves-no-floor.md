@@ -9,4 +9,5 @@ a booking could so have rested on a pallet that a lost commit had taken, and the
 
 **Fix.** The relay asks the log for the floor and the bar, as it does for a statement, and the transaction proves that floor first. So does a relay that finds the promise prepared. That costs a promise one request to the leader.
 
-**Test.** `TestAPreparationNeedsItsDatabasesFloor`, and "a server that lacks a confirmed commit" in `TestEarlyWrites`. No real failover was timed into that gap.
+**Test.** `TestAPreparationNeedsItsDatabasesFloor`, and "a server that lacks a confirmed commit" in `TestEarlyWrites`.
+The slow story `slow/bookings/preparation_proves_no_floor.py` times a real failover into that gap. At 0693ddee it booked a sold seat, and it now passes.

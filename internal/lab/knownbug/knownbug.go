@@ -6,7 +6,7 @@
 //		}
 //		...
 //
-// The name is that of the bug among the known issues of README.md, and of its file in journal/bugs. The text is a part of the
+// The name is that of the bug in README.md or journal/open-bugs.md, and of its file in journal/bugs. The text is a part of the
 // message with which the bug fails the test, so that a broken harness does not pass for the bug.
 // With SLUICE_KNOWN_BUGS=fail the mark has no effect, so the test fails plainly.
 package knownbug
@@ -26,12 +26,19 @@ const plainly = "SLUICE_KNOWN_BUGS"
 // FailPlainly reports whether the tests of open bugs are to fail like any others.
 func FailPlainly() bool { return os.Getenv(plainly) == "fail" }
 
-var knownIssue = regexp.MustCompile(`(?m)^- .*?journal/bugs/([^.]+)\.md`)
+var listEntry = regexp.MustCompile(`(?m)^- .*?\((?:journal/)?bugs/([^.]+)\.md`)
 
-// Listed returns the open bugs in the text of README.md.
-func Listed(readme string) (bugs []string) {
-	for _, match := range knownIssue.FindAllStringSubmatch(readme, -1) {
-		bugs = append(bugs, match[1])
+// Listed returns the open bugs of a checkout: those to which README.md links, and those in journal/open-bugs.md.
+func Listed(t *testing.T, checkout string) (bugs []string) {
+	t.Helper()
+	for _, page := range []string{"README.md", "journal/open-bugs.md"} {
+		text, err := os.ReadFile(filepath.Join(checkout, page))
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, match := range listEntry.FindAllSubmatch(text, -1) {
+			bugs = append(bugs, string(match[1]))
+		}
 	}
 	return bugs
 }

@@ -25,7 +25,9 @@ PG_BIN = os.environ.get("PG_BIN") or str(
 LIMIT_SECONDS = 175
 
 
-def judge(story: Callable[[], tuple[object, object, object]], clean_up: Callable[[], object]) -> NoReturn:
+def judge(
+    story: Callable[[], tuple[object, object, object]], clean_up: Callable[[], object], limit: int = LIMIT_SECONDS
+) -> NoReturn:
     """Plays a story, which returns whether Sluice was right, what was expected, and what was got."""
 
     def interrupt(*_: object) -> NoReturn:
@@ -33,7 +35,7 @@ def judge(story: Callable[[], tuple[object, object, object]], clean_up: Callable
 
     signal.signal(signal.SIGALRM, interrupt)
     signal.signal(signal.SIGTERM, interrupt)
-    signal.alarm(LIMIT_SECONDS)
+    signal.alarm(limit)
     try:
         right, expected, got = story()
         code = 0 if right else 1
@@ -69,6 +71,8 @@ def launch(script: str, *flags: str) -> NoReturn:
         "OPENAI_AGENTS_DISABLE_TRACING": "1",
         "PYDANTIC_AI_NO_BANNER": "1",
     }
+    if script.startswith("slow/"):  # these name their clusters, as a deployment does
+        del environment["SLUICE_DEV"]
     os.execve(PYTHON, [PYTHON, str(SCRIPTS / script), *flags], environment)
 
 

@@ -12,7 +12,7 @@ var racy = []string{
 	"reports-stall-the-whole-cluster",
 }
 
-// slow has the scripts that take over 12 s, or need PostgreSQL 18. CI plays one only while its bug is open.
+// slow has the scripts outside ../scripts/slow that take over 12 s, may have a race, or need PostgreSQL 18. CI plays none.
 var slow = []string{
 	"abort-during-a-call-loses-its-trace",
 	"added-home-revives-an-expired-outcome",
@@ -118,6 +118,7 @@ var slow = []string{
 	"second-service-takes-a-renamed-history",
 	"second-snapshot-keeps-a-caught-obstacle",
 	"serializable-drain-never-ends",
+	"serializable-program-misses-a-booking",
 	"several-backlogs-stall-a-store",
 	"slow-read-hides-the-obstacle",
 	"slow-start-parks-an-mcp-call",

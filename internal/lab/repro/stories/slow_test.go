@@ -8,5 +8,6 @@ import (
 )
 
 func TestSlowStories(t *testing.T) {
-	playChosen(t, "*", func(bug string, _ bool) bool { return slices.Contains(slow, bug) })
+	playChosen(t, "*", func(bug string) bool { return slices.Contains(slow, bug) })
+	playChosen(t, "slow/*", func(string) bool { return true })
 }

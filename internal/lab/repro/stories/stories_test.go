@@ -31,22 +31,20 @@ func TestStores(t *testing.T)      { playFolder(t, "stores") }
 
 func playFolder(t *testing.T, folder string) {
 	t.Parallel()
-	playChosen(t, folder, func(bug string, isOpen bool) bool { return isOpen || !slices.Contains(slow, bug) })
+	playChosen(t, folder, func(bug string) bool { return !slices.Contains(slow, bug) })
 }
 
-func playChosen(t *testing.T, folders string, chosen func(bug string, isOpen bool) bool) {
-	readme, err := os.ReadFile("../../../../README.md")
-	scripts, _ := filepath.Glob("../scripts/" + folders + "/[^_]*.py")
+func playChosen(t *testing.T, folders string, chosen func(bug string) bool) {
+	scripts, err := filepath.Glob("../scripts/" + folders + "/[^_]*.py")
 	if err != nil || len(scripts) == 0 {
 		t.Fatalf("%d scripts are in %s: %v", len(scripts), folders, err)
 	}
-	open := knownbug.Listed(string(readme))
+	open := knownbug.Listed(t, "../../../..")
 	for _, script := range scripts {
-		bug := knownbug.OfScript(script)
-		if isOpen := slices.Contains(open, bug); chosen(bug, isOpen) {
+		if bug := knownbug.OfScript(script); chosen(bug) {
 			t.Run(bug, func(t *testing.T) {
 				t.Parallel()
-				play(t, script, isOpen && !knownbug.FailPlainly())
+				play(t, script, slices.Contains(open, bug) && !knownbug.FailPlainly())
 			})
 		}
 	}
@@ -72,7 +70,7 @@ func play(t *testing.T, script string, expectsBug bool) {
 	case code == passed && slices.Contains(racy, knownbug.OfScript(script)):
 		t.Log("its open bug has not shown this time")
 	case code == passed:
-		t.Errorf("the script of an open bug has passed: if the bug is fixed, remove its known issue\n%s", said)
+		t.Errorf("the script of an open bug has passed: if the bug is fixed, delete its line in README.md or journal/open-bugs.md\n%s", said)
 	default:
 		t.Errorf("%v\n%s", err, said)
 	}

@@ -25,7 +25,7 @@ CLOSE = """SELECT FROM customers WHERE name = 'ann' FOR UPDATE;
 UPDATE customers SET open = false WHERE name = 'ann' AND NOT EXISTS (SELECT FROM orders WHERE customer = 'ann'); COMMIT"""
 
 
-def story(lab, by_sql):
+def story(lab, by_sql, beginnings=BEGINNINGS):
     db, web = _lab.Postgres(lab, SCHEMA), _shop.Services()
     lab.configure(CONFIG + SQL_READ * by_sql + web.config, a=db)
     gateway = _lab.Cluster(lab).gateway()
@@ -40,7 +40,7 @@ def story(lab, by_sql):
     web.slow = not lab.control
     shipment = _lab.Later(_lab.attempt, gateway.client(), "ship", ship, 50)
     assert _lab.until(lambda: shipment.value or web.slow and web.made("book"), 30), shipment.error
-    others = [_lab.Later(db.tries, begin + CLOSE) for begin in BEGINNINGS]
+    others = [_lab.Later(db.tries, begin + CLOSE) for begin in beginnings]
     others[0].get(5)  # it may be refused, or wait
     web.slow = False
     ended, closing = shipment.get(55), [other.get(20) for other in others]

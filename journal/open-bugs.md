@@ -1,0 +1,160 @@
+# Open bugs, by cause
+
+Each cause has a line among [the README's known issues](../README.md#known-issues), which also link to a few single bugs. The worst come first.
+Each bug has a test that is expected to fail while the bug is on this page. To close a bug, delete its line here. With a cause's last bug, delete its heading and its line in the README.
+
+## Standbys
+
+- [locked-row-skips-the-standby](bugs/locked-row-skips-the-standby.md): a commit that has waited for another program's row lock is confirmed before the listed standby has it
+- [session-commit-skips-the-standby](bugs/session-commit-skips-the-standby.md): a cancelled wait passes for a commit
+- [taken-over-promise-skips-the-standby](bugs/taken-over-promise-skips-the-standby.md): a promise that is taken over skips the standby
+- [run-sees-a-write-that-aborts](bugs/run-sees-a-write-that-aborts.md): a run is shown a write that then aborts
+
+## SQLAlchemy sessions
+
+- [large-result-loses-its-writes](bugs/large-result-loses-its-writes.md): a large result loses an irreversible function's writes
+- [commit-does-not-refresh-the-session](bugs/commit-does-not-refresh-the-session.md): `db.commit()` refreshes nothing
+- [session-snapshot-precedes-the-lock](bugs/session-snapshot-precedes-the-lock.md): the snapshot precedes the function's lock
+- [session-with-a-tenants-role](bugs/session-with-a-tenants-role.md): a session that takes a tenant's role cannot be a tool
+
+## Deploys
+
+- [deploy-empties-a-charges-result](bugs/deploy-empties-a-charges-result.md): after a deploy, a refund is sent with an empty id
+- [deploy-changes-a-committed-call](bugs/deploy-changes-a-committed-call.md): after a deploy, a committed 500 USD is paid as 500 EUR
+- [new-field-of-a-step-is-zero](bugs/new-field-of-a-step-is-zero.md): after a deploy, a step's new field reads as zero
+- [new-version-parks-an-old-stage](bugs/new-version-parks-an-old-stage.md): a function's new version parks the stage that refunds
+
+## Validators of undos
+
+- [undo-runs-the-calls-validator](bugs/undo-runs-the-calls-validator.md): an undo runs its call's validators again
+
+## Fractions
+
+- [validator-is-handed-a-float](bugs/validator-is-handed-a-float.md): 19.99 is charged as 1998 cents
+- [decimal-compares-wrong](bugs/decimal-compares-wrong.md): an untyped fraction compares wrongly
+- [floats-mark-reaches-a-customer](bugs/floats-mark-reaches-a-customer.md): a mail says "19.99e0"
+- [tiny-decimals-and-thresholds](bugs/tiny-decimals-and-thresholds.md): a small decimal is sent with an exponent
+
+## Agents
+
+- [graph-node-adds-an-argument](bugs/graph-node-adds-an-argument.md): a LangGraph deposit is doubled
+- [writer-answers-for-a-cut-loop](bugs/writer-answers-for-a-cut-loop.md): half of a cut-off loop commits
+- [agent-commits-half](bugs/agent-commits-half.md): an agent commits half after its framework's own tool has raised
+
+## Half a booking
+
+- [workflow-sees-half-a-booking](bugs/workflow-sees-half-a-booking.md): a workflow commits on half of a booking
+- [workflow-declines-on-half-a-booking](bugs/workflow-declines-on-half-a-booking.md): a workflow fails for good on half of a booking
+
+## Unlocked reads
+
+- [absent-get-misses-a-statement](bugs/absent-get-misses-a-statement.md): an order is both shipped and cancelled
+- [read-record-is-not-locked](bugs/read-record-is-not-locked.md): a promise does not lock a record that it has read
+- [joint-commit-frees-a-record](bugs/joint-commit-frees-a-record.md): records in PostgreSQL get no read locks
+- [promise-misses-a-caught-block](bugs/promise-misses-a-caught-block.md): a read's table stays unlocked
+- [promise-does-not-lock-under-a-policy](bugs/promise-does-not-lock-under-a-policy.md): a read's row stays unlocked
+- [absent-row-is-not-kept](bugs/absent-row-is-not-kept.md): a row that a booking found absent is not locked
+- [checked-row-is-freed-early](bugs/checked-row-is-freed-early.md): a row that a booking only checks is freed early
+- [late-rollback-ends-remade-read-locks](bugs/late-rollback-ends-remade-read-locks.md): an old rollback ends a remade promise's read locks
+
+## Old snapshots
+
+- [serializable-program-misses-a-booking](bugs/serializable-program-misses-a-booking.md): a SERIALIZABLE program closes an account that has a booked order
+
+## Renamed tools
+
+- [renamed-read-loses-an-order](bugs/renamed-read-loses-an-order.md): a renamed read parks a booked order, and `done` loses it
+
+## Bookings after a restore
+
+- [stopped-replay-has-made-half](bugs/stopped-replay-has-made-half.md): a replay makes half, and says that it made none
+- [restored-promise-lists-a-key-never-sent](bugs/restored-promise-lists-a-key-never-sent.md): a restored booking is listed with a key that was never sent
+- [mended-booking-is-lost-unnamed](bugs/mended-booking-is-lost-unnamed.md): writes that were made by hand are lost, and not named
+- [replay-ignores-a-bookings-reads](bugs/replay-ignores-a-bookings-reads.md): a replay adds an order to a closed account
+
+## Moved addresses
+
+- [moved-address-reads-past-a-loss](bugs/moved-address-reads-past-a-loss.md): a workflow commits on a row that lacks a confirmed commit
+
+## Advice on resources
+
+- [advice-on-resources-loses-an-update](bugs/advice-on-resources-loses-an-update.md): the advice of `tools check` loses an update
+
+## Aborts
+
+- [abort-misses-a-branch](bugs/abort-misses-a-branch.md): `sluice abort` succeeds, and another branch commits
+
+## Passing errors
+
+- [read-only-while-the-disk-is-short](bugs/read-only-while-the-disk-is-short.md): a read-only second fails bookings for good
+- [missing-grant-fails-orders-for-good](bugs/missing-grant-fails-orders-for-good.md): a missing grant or a renamed column fails orders for good
+- [widened-column-fails-an-order-for-good](bugs/widened-column-fails-an-order-for-good.md): widening a column fails a sound order for good
+
+## Reservations
+
+- [check-of-zero-holds-nothing](bugs/check-of-zero-holds-nothing.md): a check of `min = 0` reserves nothing
+- [another-program-can-overwrite-held](bugs/another-program-can-overwrite-held.md): any program can overwrite `held`
+
+## Quotes
+
+- [quote-hides-a-bad-argument](bugs/quote-hides-a-bad-argument.md): a quote hides a bad argument until after the commit
+- [hidden-field-parks-a-mail](bugs/hidden-field-parks-a-mail.md): a result's hidden field parks the mail that quotes it
+- [null-quote-parks-a-mail](bugs/null-quote-parks-a-mail.md): a quoted member is null, so the mail is parked
+- [optional-result-passes-a-deploy](bugs/optional-result-passes-a-deploy.md): a deploy makes a quoted result optional
+
+## Bookings that hang
+
+- [parent-row-deadlocks-a-booking](bugs/parent-row-deadlocks-a-booking.md): a booked order deadlocks on a parent row
+- [migration-of-a-parent-table-hangs-a-booking](bugs/migration-of-a-parent-table-hangs-a-booking.md): a booked order and another program deadlock for good
+- [two-bookings-deadlock-with-two-programs](bugs/two-bookings-deadlock-with-two-programs.md): two bookings and another program deadlock for ever
+- [plain-role-cannot-break-a-deadlock](bugs/plain-role-cannot-break-a-deadlock.md): with `migrations_drain`, the documented deadlock is never broken
+- [burst-fills-prepared-slots](bugs/burst-fills-prepared-slots.md): a burst takes every prepared slot
+- [deciding-function-waits-for-its-promise](bugs/deciding-function-waits-for-its-promise.md): a deciding function waits for its own promise
+- [new-role-cannot-end-a-promise](bugs/new-role-cannot-end-a-promise.md): a new login cannot end a promise
+
+## Leftover promises
+
+- [replay-waits-for-a-refused-promise](bugs/replay-waits-for-a-refused-promise.md): a replay waits for Sluice's own transaction
+- [refused-promise-blocks-the-replay](bugs/refused-promise-blocks-the-replay.md): a refused promise blocks a participant's replay
+- [restore-and-promise-wait-for-each-other](bugs/restore-and-promise-wait-for-each-other.md): a restore and a booking wait for each other
+- [dump-of-0-4-0-cannot-be-replayed](bugs/dump-of-0-4-0-cannot-be-replayed.md): a dump of 0.4.0 with an open booking cannot be replayed
+- [drain-never-ends-in-a-restored-dump](bugs/drain-never-ends-in-a-restored-dump.md): the documented migration hangs on a restored dump
+- [stopped-dev-leaves-locks-that-nothing-names](bugs/stopped-dev-leaves-locks-that-nothing-names.md): Ctrl-C of `sluice dev --config` strands a booking's locks
+
+## Turns of waiters
+
+- [waiters-stop-all-bookings](bugs/waiters-stop-all-bookings.md): one program's retries stop unrelated bookings
+- [an-orphan-stops-all-bookings](bugs/an-orphan-stops-all-bookings.md): requests behind one prepared transaction stop all prepared promises
+
+## Slow lanes
+
+- [duplicate-key-stops-the-lane](bugs/duplicate-key-stops-the-lane.md): one duplicate key stops every commit on a database for 10 s
+- [trigger-on-a-read-row-ends-batching](bugs/trigger-on-a-read-row-ends-batching.md): a common trigger cuts a lane from over 300 commits a second to 30 to 60
+- [bulk-update-delays-a-free-row](bugs/bulk-update-delays-a-free-row.md): a row that was locked for 0.3 s keeps its workflow waiting for 30 s
+- [bulk-update-stalls-the-lane](bugs/bulk-update-stalls-the-lane.md): orders for free rows wait for seconds beside a bulk update
+- [read-row-starves-its-writer](bugs/read-row-starves-its-writer.md): another program waits about 4 s to update a row that all orders read
+
+## Starting work
+
+- [full-backlog-never-drains](bugs/full-backlog-never-drains.md): a full backlog never drains
+- [giving-way-cancels-an-order](bugs/giving-way-cancels-an-order.md): giving up slots cancels orders at a healthy service
+- [shut-door-holds-healthy-orders](bugs/shut-door-holds-healthy-orders.md): a dead database stops orders that do not use it
+- [idle-gateways-pin-the-window](bugs/idle-gateways-pin-the-window.md): idle gateways hold a distant cluster to 64 workflows
+- [long-delay-pins-the-window](bugs/long-delay-pins-the-window.md): a long delay holds an idle cluster to 64 workflows
+
+## Large work
+
+- [large-mails-fill-the-replicas](bugs/large-mails-fill-the-replicas.md): large mails fill every replica's memory
+- [long-workflows-stall-the-log](bugs/long-workflows-stall-the-log.md): handing on long workflows costs every worker its lease
+- [large-workflow-deposes-every-leader](bugs/large-workflow-deposes-every-leader.md): one large workflow deposes every leader
+
+## Healthy standbys
+
+- [serializable-default-stops-commits](bugs/serializable-default-stops-commits.md): a SERIALIZABLE default stops all commits
+- [dead-stream-counts-as-a-standby](bugs/dead-stream-counts-as-a-standby.md): a dead stream counts as a standby
+
+## Operators' tools
+
+- [why-blames-a-carrier-that-has-answered](bugs/why-blames-a-carrier-that-has-answered.md): `sluice why` blames a carrier that has answered
+- [printed-sql-leaves-pins-unusable](bugs/printed-sql-leaves-pins-unusable.md): the printed SQL is incomplete
+- [approver-ignores-the-token-variable](bugs/approver-ignores-the-token-variable.md): `Approver` ignores `$SLUICE_TOKEN`, and gets a 401
