@@ -14,6 +14,7 @@ import (
 
 	"sluice/internal/replica"
 	"sluice/internal/transport/auth"
+	"sluice/internal/transport/socket/ports"
 )
 
 const replicaCount = 3
@@ -155,7 +156,7 @@ func (c *Cluster) startGateway(i int) (err error) {
 	if i > 0 || addr == "" {
 		addr, err = c.group.FreeAddr()
 	} else {
-		err = checkFree(addr) // Or another process's answer could pass for this gateway's.
+		err = ports.CheckFree(addr) // Or another process's answer could pass for this gateway's.
 	}
 	if err != nil {
 		return err

@@ -3,13 +3,13 @@ package cluster
 import (
 	"context"
 	"fmt"
-	"math/rand/v2"
-	"net"
 	"net/http"
 	"os"
 	"slices"
 	"sync"
 	"time"
+
+	"sluice/internal/transport/socket/ports"
 )
 
 // Group owns child processes that all run one binary.
@@ -67,38 +67,13 @@ func (g *Group) Close() {
 	killing.Wait()
 }
 
-// FreeAddr returns a loopback address that nothing listens on, and that stays free
-// while its process is starting or down: the port is below the range that the kernel
-// gives to outgoing connections, and other groups see that this one holds its UDP twin.
-func (g *Group) FreeAddr() (addr string, err error) {
-	const lowest, count, attempts = 10_000, 22_000, 1000
-	for range attempts {
-		addr = fmt.Sprintf("127.0.0.1:%d", lowest+rand.IntN(count))
-		if err = g.reserve(addr); err == nil {
-			return addr, nil
-		}
+// FreeAddr returns a loopback address that stays free for as long as the group lasts.
+func (g *Group) FreeAddr() (string, error) {
+	addr, release, err := ports.Reserve()
+	if err == nil {
+		context.AfterFunc(g.ctx, release)
 	}
-	return "", fmt.Errorf("no free port: %w", err)
-}
-
-func (g *Group) reserve(addr string) error {
-	twin, err := net.ListenPacket("udp", addr)
-	if err != nil {
-		return err
-	}
-	context.AfterFunc(g.ctx, func() { twin.Close() })
-	return checkFree(addr)
-}
-
-// checkFree dials rather than listens: a child that is being forked would
-// briefly inherit the listener, and keep the port busy after we closed it.
-func checkFree(addr string) error {
-	conn, err := net.DialTimeout("tcp", addr, time.Second)
-	if err != nil {
-		return nil
-	}
-	conn.Close()
-	return fmt.Errorf("%s is in use", addr)
+	return addr, err
 }
 
 // AwaitHTTP waits until a GET of url is answered with 200.

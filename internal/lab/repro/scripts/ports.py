@@ -7,7 +7,7 @@ _twins = []
 
 
 def free_port():
-    """Returns a port that stays free while its process is starting or down, as cluster.Group.FreeAddr does in Go.
+    """Returns a port that stays free while its process is starting or down, by the rule of the Go package ports.
 
     The port is below the range from which the kernel picks, and other scripts see that this one holds its UDP twin.
     """

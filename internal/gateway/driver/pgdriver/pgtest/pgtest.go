@@ -8,7 +8,6 @@ import (
 	_ "embed"
 	"fmt"
 	"io"
-	mathrand "math/rand/v2"
 	"net"
 	"os"
 	"os/exec"
@@ -16,6 +15,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"sluice/internal/transport/socket/ports"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgxpool"
@@ -75,19 +76,15 @@ func start(t testing.TB, primary string, env ...string) *Database {
 	return connect(t, url)
 }
 
-// reservePort returns a port that stays free while the server is starting, as cluster.Group.FreeAddr does: it is below
-// the range that the kernel gives to outgoing connections, and other tests see that this one holds its UDP twin.
+// reservePort returns a port that stays free for as long as the test lasts.
 func reservePort(t testing.TB) (port string, err error) {
-	const lowest, count, attempts = 10_000, 22_000, 1000
-	for range attempts {
-		port = strconv.Itoa(lowest + mathrand.IntN(count))
-		var twin net.PacketConn
-		if twin, err = net.ListenPacket("udp", "127.0.0.1:"+port); err == nil {
-			t.Cleanup(func() { twin.Close() })
-			return port, nil
-		}
+	address, release, err := ports.Reserve()
+	if err != nil {
+		return "", err
 	}
-	return "", fmt.Errorf("no free port: %w", err)
+	t.Cleanup(release)
+	_, port, err = net.SplitHostPort(address)
+	return port, err
 }
 
 func serve(t testing.TB, primary string, env []string) (url string, err error) {
