@@ -1,5 +1,5 @@
 # `make test` is all that CI runs.
-.PHONY: build compile-releases compile-steppable test quick same-traces shake soak test-full-load test-slow-stories outside prerequisites postgres chromium spin shellcheck
+.PHONY: build compile-releases compile-steppable test quick same-traces same-rules shake soak test-full-load test-slow-stories outside prerequisites postgres chromium spin shellcheck
 .PHONY: lint lint-go lint-shell generate generated vulnerabilities peers mutants fuzz fuzz-fixed
 
 install = GOBIN=$(CURDIR)/bin go install
@@ -40,6 +40,10 @@ quick-parts:
 # Shows that a refactoring has changed no decision of the simulator. For example, make same-traces BASE=main
 same-traces:
 	@internal/lab/sim/same-traces.sh "$(BASE)" $(SEEDS)
+
+# Shows that a log of the last release's level gives the same replies and rows as it does in that release.
+same-rules:
+	go run ./internal/lab/samerules $(if $(SEEDS),-seeds $(SEEDS))
 
 # Runs each Go test that differs from main's 20 times, crowded and frozen, as a test that fails now and then would otherwise block a merge.
 shake:

@@ -78,9 +78,6 @@ func TestCredentialsLeaveTheMachineOnlyForAVerifiedServer(t *testing.T) {
 		if err := trusting.CheckStated("f"); err != nil {
 			t.Errorf("%s, with trust_network: %v", service, err)
 		}
-		if c.CheckStatedAt("f", 5) != nil || trusting.CheckKnownAt(5) == nil {
-			t.Errorf("%s: level 5 asks for trust_network, or takes it", service)
-		}
 	}
 }
 

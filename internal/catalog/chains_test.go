@@ -5,12 +5,12 @@ import (
 	"testing"
 )
 
-func TestOnlyATableChainsAndOnlyAtLevel6(t *testing.T) {
+func TestOnlyATableChains(t *testing.T) {
 	const table = "[records.r]\nservice = 's'\ntable = 't'\nkey_columns = ['k']\ncolumns = ['n']\n"
 	const database = "driver = 'postgres'\nurl = 'postgres://localhost/db'"
 	plain, chained := parseStated(t, database, table), parseStated(t, database, table+"chains = true")
-	if plain.Records["r"].Chains || !chained.Records["r"].Chains || chained.CheckKnownAt(5) == nil {
-		t.Error("the key is on by default, has no effect, or is taken at level 5")
+	if plain.Records["r"].Chains || !chained.Records["r"].Chains {
+		t.Error("the key is on by default, or has no effect")
 	}
 	if plain.Records["r"].Terms != chained.Records["r"].Terms {
 		t.Error("the key could not be set while the collection is busy")

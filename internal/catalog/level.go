@@ -2,7 +2,10 @@ package catalog
 
 import (
 	"fmt"
+	"slices"
 	"strings"
+
+	"sluice/internal/transport/wire"
 )
 
 // newKey is a key of the configuration that gateways know only from some protocol level on.
@@ -12,7 +15,7 @@ type newKey struct {
 }
 
 func (c *Catalog) findNewKeys(file *table) {
-	c.findKeysOfLevel6(file)
+	c.findKeysOfLevel7(file)
 }
 
 func (c *Catalog) noteKeyOf(level uint32, name string) {
@@ -35,3 +38,18 @@ func (c *Catalog) CheckKnownAt(level uint32) error {
 	return fmt.Errorf("%s can be used from protocol level %d, and the cluster is at level %d: run `sluice upgrade finish` first",
 		strings.Join(unknown, ", "), needed, level)
 }
+
+// CheckStatedAfter is CheckStated for a file that replaces a stored one. Until an upgrade is finished, it may lack what that lacks. Otherwise:
+//
+//	two services must be merged, and one is always busy     the file that retires its tools is refused, since it still has both
+func (c *Catalog) CheckStatedAfter(stored *Catalog, name string, level uint32) error {
+	if level >= wire.Level {
+		return c.CheckStated(name)
+	}
+	lacked := stored.lacks()
+	return reportUnstated(name, slices.DeleteFunc(c.lacks(), func(line string) bool { return slices.Contains(lacked, line) }))
+}
+
+// CheckStatedFunctions is all that is asked of a worker until an upgrade is finished. A function that the cluster has already
+// may stay as silent as it was, so that the workers of the last release go on running.
+func (m Merge) CheckStatedFunctions() error { return CheckStatedFunctions(m.Functions) }

@@ -64,7 +64,7 @@ func (g *Gateway) Declare(ctx context.Context, r *api.Register, owner, by string
 		if err != nil {
 			return err
 		}
-		if storedFunctionsMustBeStated(level) {
+		if level >= wire.Level { // until then, only its new functions must be: see Merge.CheckStatedFunctions
 			return api.Errorf(api.Error_INVALID, "%s", strings.ToValidUTF8(unstated.Error(), "?"))
 		}
 	}

@@ -125,7 +125,7 @@ func (g *Gateway) lookAtSubmission(ctx context.Context, workflow string, began t
 	if ctx.Err() != nil {
 		return nil, ctx.Err()
 	}
-	if g.View.AtLevel(6) && g.View.AskedAt().After(began) {
+	if g.View.AskedAt().After(began) {
 		reply, err := g.LeaderClient.Ask(ctx, &wire.Query{Patient: true, Body: &wire.Query_Submission{Submission: workflow}})
 		if err != nil || reply.Submission != nil {
 			return reply.GetSubmission(), err

@@ -17,7 +17,7 @@ const vouchEvery = 250 * time.Millisecond
 // It asks again whenever the log has forgotten the answer: see txn/tokens.go.
 func registerCallers(ctx context.Context, g *gateway.Gateway, tokens *auth.Tokens) error {
 	ask := func(entries []auth.Entry) (known []string, _ error) {
-		callers := &wire.Callers{Anyone: tokens == nil, File: tokens.File()}
+		callers := &wire.Callers{Anyone: tokens == nil}
 		for _, e := range entries {
 			callers.Owners = append(callers.Owners, &wire.TokenOwner{Fingerprint: e.Fingerprint, Name: e.Name, Owner: e.Owner})
 		}

@@ -95,3 +95,20 @@ func TestAnUpgradeWaitsUntilAStoredFunctionIsMended(t *testing.T) {
 	}
 	c.curl("Upgrade", "{}").has("level", fmt.Sprint(wire.Level))
 }
+
+func TestUntilAnUpgradeIsFinishedAFileIsMendedInSteps(t *testing.T) {
+	t.Parallel()
+	c := prepare(t)
+	const read = "\n[tools.NAME]\nservice = 'shop'\ntier = 'read'\nrequest = { path = '/', done = '2xx' }\n"
+	c.text += strings.ReplaceAll(read, "NAME", "first") + strings.ReplaceAll(read, "NAME", "second")
+	c.configure()
+	c.launchAtLevel(wire.Level - 1)
+	mendFirst, mendSecond := []string{"[tools.first]", "[tools.first]\nresources = []"}, []string{"[tools.second]", "[tools.second]\nresources = []"}
+	must(t, c.apply(false, mendFirst...))
+	if err := c.apply(false, mendSecond...); err == nil || !strings.Contains(err.Error(), "tools.first: must say") {
+		t.Fatalf("a file that lacks more than the stored one got %v", err)
+	}
+	c.await("the upgrade names the rest", func() bool { return strings.Contains(c.curl("Upgrade", "{}").Raw, "tools.second: must say") })
+	must(t, c.apply(false, append(mendFirst, mendSecond...)...))
+	c.curl("Upgrade", "{}").has("level", fmt.Sprint(wire.Level))
+}

@@ -16,7 +16,7 @@ import (
 func (m *Machine) checkBar(command *wire.Command) *api.Error {
 	id := command.Attempt.Workflow
 	switch {
-	case command.GetAbort().GetReason().GetCode() != api.Error_DENIED || !m.checksBars():
+	case command.GetAbort().GetReason().GetCode() != api.Error_DENIED:
 		return nil
 	case len(m.attempts.Branches(id)) > 0 || m.submissions.Get(id) != nil:
 		return api.Errorf(api.Error_SEALED, "workflow %q is open in the log now, and nothing was aborted: repeat `sluice abort`", id)

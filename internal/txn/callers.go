@@ -32,7 +32,7 @@ func (m *Machine) admitCallers(gateway uint64, callers *wire.Callers) *wire.Repl
 		return &wire.Reply{Error: err}
 	}
 	row, announced := m.configurations.Edit(0), ownersByToken(callers)
-	owners := m.followFile(row.Callers.GetOwners(), callers)
+	owners := wire.Copy(callers).Owners
 	former := slices.DeleteFunc(slices.Clone(row.Callers.GetOwners()), func(t *wire.TokenOwner) bool {
 		_, isAnnounced := announced[t.Fingerprint]
 		return isAnnounced

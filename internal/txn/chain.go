@@ -28,14 +28,14 @@ func restsOnPending(seal *wire.Seal) bool {
 // mayChain has an attempt that keeps missing wait for committed values in the end, as the claims of its repair then let it finish.
 // The chain stands still meanwhile, so that must be rare even in a slow lane.
 func (m *Machine) mayChain(t *attempts.Attempt, seal *wire.Seal) bool {
-	return slices.ContainsFunc(seal.Records, chains) && !seal.FoundStale && t.Repairs < loops.MaxChainedRepairs && m.claims.Misses(t) < loops.MaxChainMisses
+	return slices.ContainsFunc(seal.Records, chains) && !seal.FoundStale && t.Repairs < m.maxChainedRepairs() && m.claims.Misses(t) < loops.MaxChainMisses
 }
 
 // awaitPlaceInChain has a seal that only reads a row, as a decline does, wait for the older overwrites. No claim of theirs stops it. Otherwise:
 //
 //	each pending value is replaced before its run ends     after eight, it waits for committed values, and the chain stands still until the lane is empty
 func (m *Machine) awaitPlaceInChain(t *attempts.Attempt, seal *wire.Seal) *claims.Blocker {
-	if !m.mayChain(t, seal) {
+	if !m.mayChain(t, seal) || !m.passesTurnsEarly() {
 		return nil
 	}
 	return m.claims.AwaitOverwrites(t, seal)
@@ -86,7 +86,9 @@ func (m *Machine) missedInChain(t *attempts.Attempt, seal *wire.Seal, v *wire.Ve
 //	A has read what B would leave, and B what A would     each misses, and follows the other again, for ever
 func (m *Machine) returnToChain(t *attempts.Attempt, seal *wire.Seal) {
 	seal.NeedsRepair = true
-	m.claims.NoteMiss(t)
+	if m.passesTurnsEarly() {
+		m.claims.NoteMiss(t)
+	}
 	m.claims.Release(t) // which a slow repair has kept, so that no add waits for a second pause of its model
 	m.claims.Wake(t)
 }

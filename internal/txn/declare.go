@@ -29,7 +29,7 @@ func (m *Machine) declare(d *wire.Declare) *wire.Reply {
 	}
 	changed := m.changedRoutes(d.Settings)
 	for name, route := range m.routes() {
-		if slices.Contains(d.Changed, route.Service) && m.resultsArePromised() { // a result is not among the terms
+		if slices.Contains(d.Changed, route.Service) { // a result is not among the terms
 			changed[name] = route
 		}
 	}

@@ -26,7 +26,7 @@ const (
 // giveWay aborts an attempt, and reports true, unless its workflow would lose too much by that: a person's word, or its reversible calls once more.
 func (m *Machine) giveWay(t *attempts.Attempt, g *wire.GiveWay) bool {
 	row, queue := m.submissions.Holds(t.Id.Workflow, t.Id.Grant), obstacleOverflow+g.To
-	if row == nil || m.keepsSlots() {
+	if row == nil {
 		return false
 	}
 	hasCalls := len(t.PendingCalls) > 0

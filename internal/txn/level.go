@@ -41,7 +41,6 @@ func (m *Machine) FinishUpgrade() {
 	for m.log.Level() < wire.Level {
 		m.enterNextLevel() // the restore tells the homes
 	}
-	m.orderLosses()
 }
 
 // unsettledBeforeUpgrade names some of the lost commits and parked intents. Each keeps the rules under which it arose, so none may outlive its level.

@@ -5,13 +5,12 @@ import (
 	"testing"
 
 	"sluice/internal/transport/wire"
-	"sluice/internal/txn/table"
 )
 
-func TestACheckpointFromBeforeAFinishedUpgradeIsRefused(t *testing.T) {
+func TestACheckpointOfAnUnknownLevelIsRefused(t *testing.T) {
 	for name, age := range map[string]func(*Machine){
-		"an old level": func(m *Machine) { m.log.Settings.Level = wire.OldestLevel - 1 },
-		"a renewal":    func(m *Machine) { table.Resident[uint64, wire.PostponedRow](m.Set, 'H').Insert(1).Effect = 1 },
+		"an old level":  func(m *Machine) { m.log.Settings.Level = wire.OldestLevel - 1 },
+		"a later level": func(m *Machine) { m.log.Settings.Level = wire.Level + 1 },
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t)

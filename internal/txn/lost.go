@@ -12,7 +12,6 @@ import (
 	"sluice/internal/txn/cluster"
 	"sluice/internal/txn/dispatch"
 	"sluice/internal/txn/intents"
-	"sluice/internal/txn/losses"
 )
 
 // This file joins package losses to the lanes and the outbox.
@@ -40,9 +39,7 @@ func (m *Machine) noteTimeline(reached *wire.Reached) *wire.Reply {
 	}
 	newest = wire.Copy(newest)
 	newest.Standbys = m.tail.Standbys()
-	if m.tellsOfRestores() {
-		newest.Restore = m.log.Restored.GetPosition()
-	}
+	newest.Restore = m.log.Restored.GetPosition()
 	return &wire.Reply{Timeline: newest}
 }
 
@@ -68,12 +65,11 @@ func (m *Machine) patienceForMs(database string) uint32 {
 //	A's replay finds none                                    both customers have been promised it
 func (m *Machine) takeLoss(loss *wire.Lacking) {
 	database, lacked := strings.Clone(m.tail.PresentName(loss.Database)), m.tail.Lower(loss)
-	blank := loss.Blank && m.doubtsBlankDatabases()
 	park := func(c *wire.Confirmed, reason string) {
 		if database != loss.Database {
 			c.FormerName = loss.Database
 		}
-		if blank {
+		if loss.Blank {
 			reason = blankReason(c)
 		}
 		if c.Older != nil {
@@ -92,25 +88,21 @@ func (m *Machine) takeLoss(loss *wire.Lacking) {
 		if news {
 			m.intents.EndLane(r.Lane, r.Incarnation, m.lossTrouble(database))
 		}
-		if forgotten > 0 && r.Lane != "" && losses.KeepsMarks(m.log) {
+		if forgotten > 0 && r.Lane != "" {
 			forgotten = min(forgotten, m.numbersBeforeParked(database, r, named))
 		}
 		if forgotten == 0 {
 			continue
 		}
 		older := &wire.Confirmed{Lane: r.Lane, Incarnation: r.Incarnation, Number: r.Number + forgotten}
-		if losses.KeepsMarks(m.log) {
-			older.Older = m.tail.Older(r, forgotten)
-			park(older, beyondTail(r, forgotten))
-		} else {
-			park(older, beyondTailAtLevel5(r, forgotten))
-		}
+		older.Older = m.tail.Older(r, forgotten)
+		park(older, beyondTail(r, forgotten))
 	}
 	for _, c := range named {
 		park(c, m.whyParked(database, c))
 	}
 	if m.losses.Get(database) != nil {
-		m.losses.NoteServer(database, loss.Server, blank)
+		m.losses.NoteServer(database, loss.Server, loss.Blank)
 		m.intents.Bar(database, m.lossTrouble(database))
 	}
 }
@@ -141,8 +133,6 @@ func (m *Machine) numbersBeforeParked(database string, r *wire.Reach, named []*w
 // whyParked tells nobody to repeat anything. Only a replay does, once it has looked again.
 func (m *Machine) whyParked(database string, c *wire.Confirmed) string {
 	switch {
-	case m.whyLeftToAPerson(database, c) != "":
-		return m.whyLeftToAPerson(database, c)
 	case c.Workflow == markerWorkflow && !c.IsIntent() && len(c.Steps) == 0:
 		return lostMarker
 	case c.Surplus:
@@ -190,7 +180,7 @@ func (m *Machine) lostResolved(e *wire.Effect) {
 
 // replay takes one step from the gateway that is making a replay (relay/replay.go). Any step may come twice, or late.
 func (m *Machine) replay(command uint64, step *wire.Replay) *wire.Reply {
-	stops := step.Step == wire.Replay_KEPT && m.losses.IsOrdered(step.Database) // since any later commit may depend on that one
+	stops := step.Step == wire.Replay_KEPT // since any later commit may depend on that one
 	switch {
 	case step.Step == wire.Replay_START:
 		return m.startReplay(command, wire.Copy(step))
@@ -229,7 +219,7 @@ func (m *Machine) replay(command uint64, step *wire.Replay) *wire.Reply {
 	return &wire.Reply{Replay: &wire.ReplayReply{
 		Incarnation: row.Incarnation, Number: row.Decided + 1, AfterId: row.DecidedId,
 		Effect: row.Current, Intent: lost, PromiseIsOpen: m.intents.IsOpen(lost.GetPass()),
-		Ordered: row.Ordered, Overtaken: row.Ordered && slices.Index(row.Effects, row.Current) > 0,
+		Ordered: row.Ordered, Overtaken: slices.Index(row.Effects, row.Current) > 0,
 		Gaps: m.tail.GapsAfter(lost),
 	}}
 }
@@ -271,7 +261,7 @@ func (m *Machine) startReplay(replayer uint64, start *wire.Replay) *wire.Reply {
 
 // noteInterruptedReplay has an entry remember the number under which some server may have applied it.
 func (m *Machine) noteInterruptedReplay(row *wire.LossRow) {
-	if row.Ordered && m.outbox.Parked(row.Current) != nil {
+	if m.outbox.Parked(row.Current) != nil {
 		links := m.outbox.Edit(row.Current).Links
 		tried := &wire.Confirmed{Lane: wire.ReplayLane(row.Database), Incarnation: row.Incarnation, Number: row.Decided + 1}
 		links.Lost = links.Lost.Under(tried).Under(links.Lost)
@@ -333,7 +323,7 @@ func (m *Machine) endReplay(database string) {
 	unapplied, over := m.losses.EndReplay(database)
 	if over {
 		m.intents.Unbar(database)
-	} else if m.losses.IsOrdered(database) {
+	} else {
 		m.intents.Bar(database, m.lossTrouble(database))
 	}
 	for _, id := range unapplied {
@@ -353,7 +343,7 @@ func (m *Machine) concludeLost(e *wire.Effect, step *wire.Replay) {
 			return
 		}
 		reason := strings.Clone(step.Reason)
-		if lost := e.Links.Lost; !m.losses.IsOrdered(e.Service) || len(lost.Steps) > 0 && !lost.Surplus {
+		if lost := e.Links.Lost; len(lost.Steps) > 0 && !lost.Surplus {
 			reason = "its lost writes were not replayed: " + reason
 		}
 		m.outbox.Edit(e.Id).Parked.Reason = reason
@@ -367,11 +357,9 @@ func (m *Machine) rememberMended(e *wire.Effect, step *wire.Replay) {
 		mark = &wire.Confirmed{Lane: wire.ReplayLane(e.Service), Incarnation: step.Incarnation, Number: step.Number}
 	}
 	switch {
-	case !m.losses.IsOrdered(e.Service):
-		m.rememberWithoutCopies(e.Service, lost.Under(mark))
 	case lost.Surplus:
 		m.tail.Contest(lost.NameFor(lost, e.Service), lost)
-	case lost.Workflow == "" && step.Step == wire.Replay_REPLAYED && m.doubtsBlankDatabases(): // on an operator's word
+	case lost.Workflow == "" && step.Step == wire.Replay_REPLAYED: // on an operator's word
 		m.tail.Vouch(e.Service, lost, mark)
 	case lost.Workflow == "": // it stands for all that is beyond the tail
 		m.tail.Require(lost.NameFor(lost, e.Service), lost)

@@ -15,7 +15,7 @@ const lostMarker = "the database lacks the marker of `sluice upgrade finish`, so
 
 func (m *Machine) lacksMarkers() bool { return m.hasBeenAtLevel3() && !m.log.HasMarkers }
 
-// rememberMarkers raises each database's floor to its marker. Gateways send those only from level 6 on.
+// rememberMarkers raises each database's floor to its marker.
 func (m *Machine) rememberMarkers(markers []*wire.Confirmed) {
 	if m.log.HasMarkers {
 		return

@@ -4,7 +4,6 @@ import (
 	"strings"
 
 	"sluice/internal/transport/wire"
-	"sluice/internal/txn/losses"
 	"sluice/internal/txn/outcome"
 )
 
@@ -19,7 +18,7 @@ type pendingMark struct {
 
 // markIntent takes an accepted intent, and the bits of the databases that must have it.
 func (m *Machine) markIntent(c *wire.Confirmed, databases uint64) {
-	if losses.KeepsMarks(m.log) && c.Pass.Writes() && !c.Pass.LeavesEarlySteps() { // the other apply writes in all its databases
+	if c.Pass.Writes() && !c.Pass.LeavesEarlySteps() { // the other apply writes in all its databases
 		m.keepPendingMark()
 		mark := &m.scratch.mark
 		mark.workflow, mark.row.MarkDatabases, mark.row.MarkIncarnation, mark.row.MarkNumber = c.Workflow, databases, c.Incarnation, c.Number
@@ -45,7 +44,7 @@ func (m *Machine) keepPendingMark() {
 
 // markEntry takes the tail's newest entry, if that is a statement, a receipt or a replayed intent.
 func (m *Machine) markEntry(c *wire.Confirmed) {
-	if !losses.KeepsMarks(m.log) || c.Workflow == "" || !c.Pass.Writes() {
+	if c.Workflow == "" || !c.Pass.Writes() {
 		return
 	}
 	row := &wire.OutcomeRow{MarkIncarnation: c.Incarnation, MarkNumber: c.Number}

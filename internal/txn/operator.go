@@ -85,7 +85,6 @@ func (m *Machine) listResolutions(limit uint32) *api.ListResolutionsResponse {
 }
 
 // endAsCommitted takes an operator's word that a submission has committed in a lost history. Nothing of that commit is made again.
-// Gateways send it only from level 5 on.
 func (m *Machine) endAsCommitted(row *submissions.Row, resultJSON string) *wire.Reply {
 	if !m.submissions.MayHaveCommitted(row) || len(m.attempts.Branches(row.Workflow)) > 0 {
 		return cluster.Failure(api.Error_INVALID, "no restore or recovery has left workflow %q in doubt, so it has not committed", row.Workflow)

@@ -7,22 +7,18 @@ import (
 
 	"sluice/api"
 	"sluice/internal/transport/wire"
-	"sluice/internal/txn/losses"
 )
 
 // A history follows the id that its database stores: see losses/renamed.go. This file refuses the configurations that it cannot follow.
 
 // noteID takes a gateway's word, unless that may be about another url, or about a database whose floor a loss has lowered.
 func (m *Machine) noteID(identified *wire.Identified) {
-	if losses.FollowsIDs(m.log) && identified.ConfigurationVersion == m.configurationVersion() && m.losses.Get(identified.Database) == nil {
+	if identified.ConfigurationVersion == m.configurationVersion() && m.losses.Get(identified.Database) == nil {
 		m.tail.NoteID(identified.Database, identified.Id)
 	}
 }
 
 func (m *Machine) checkHistoriesStay(c *wire.Configure) (err *api.Error) {
-	if !losses.FollowsIDs(m.log) {
-		return m.checkHistoriesStayAtLevel5(c)
-	}
 	for _, database := range m.tail.Databases() {
 		err = cmp.Or(err, m.checkHistoryStays(database, c))
 	}

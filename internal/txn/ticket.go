@@ -25,7 +25,7 @@ const (
 // issueTicket follows the claims of any repair.
 func (m *Machine) issueTicket(t *attempts.Attempt, seal *wire.Seal, repair *wire.Reply) {
 	overwrites := func(a *wire.Access) bool { return a.Chains && claims.Overwrite(seal, a.Base.Resource) != nil }
-	if m.mayChain(t, seal) && m.claims.HasBudget(t) && slices.ContainsFunc(seal.Records, overwrites) {
+	if m.passesTurnsEarly() && m.mayChain(t, seal) && m.claims.HasBudget(t) && slices.ContainsFunc(seal.Records, overwrites) {
 		repair.Stale.Ticket = m.log.Next()
 	}
 	m.claims.SetTicket(t, repair.Stale.Ticket)
@@ -50,7 +50,7 @@ func (m *Machine) sendAlong(t *attempts.Attempt, seal *wire.Seal, o *claims.Bloc
 // callNextInChain follows the start of an intent, whose ticket the first seal in its row's queue may now have.
 func (m *Machine) callNextInChain(seal *wire.Seal) {
 	for _, a := range seal.Records {
-		if a.Chains {
+		if a.Chains && m.passesTurnsEarly() {
 			m.claims.WakeFirstSeal(a.Base.Resource)
 		}
 	}

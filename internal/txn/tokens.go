@@ -20,9 +20,6 @@ func lacksToken(t *attempts.Attempt, token uint64) bool {
 
 // vouch notes the tokens that a gateway serves, for as long as it has its relay's lease.
 func (m *Machine) vouch(gateway uint64, owners []*wire.TokenOwner) {
-	if !m.gatewaysVouch() {
-		return
-	}
 	var tokens []uint64
 	for _, t := range owners {
 		if token, err := strconv.ParseUint(t.Fingerprint, 16, 64); err == nil {
@@ -39,15 +36,15 @@ func (m *Machine) vouch(gateway uint64, owners []*wire.TokenOwner) {
 //
 //	every gateway stops     one is started without --tokens by mistake, and is refused     every token's workflows abort
 func (m *Machine) disregard(gateway uint64) {
-	if m.gatewaysVouch() && !m.outbox.HasVouched(gateway) {
+	if !m.outbox.HasVouched(gateway) {
 		m.renewRelay(gateway)
 		m.outbox.Vouch(gateway, &wire.Vouched{Refused: true})
 	}
 }
 
-// wantsCallers is true of a gateway that has lost its relay's lease since it vouched, or that started at level 5.
+// wantsCallers is true of a gateway that has lost its relay's lease since it vouched.
 func (m *Machine) wantsCallers(gateway uint64) bool {
-	return m.gatewaysVouch() && m.hasTokens() && !m.outbox.HasVouched(gateway)
+	return m.hasTokens() && !m.outbox.HasVouched(gateway)
 }
 
 // dropUnvouchedTokens does nothing while no gateway is live, so an outage by itself aborts nothing.

@@ -67,9 +67,7 @@ func (a admin) Configure(ctx context.Context, r *api.ConfigureRequest) (*api.Con
 	if err := a.gateway.Relay.CheckNonePrepared(ctx, tools); err != nil {
 		return nil, err
 	}
-	if level >= 6 {
-		a.showIDs(ctx, before, tools, configure.Settings)
-	}
+	a.showIDs(ctx, before, tools, configure.Settings)
 	configure.EarlierSchemas = append(before.SchemasChangedBy(tools), before.RequestsChangedBy(tools)...)
 	configure.LoweredLifetimes = before.LifetimesLoweredBy(tools)
 	tools.MarkRestated(configure.Settings.Routes, before)

@@ -8,7 +8,6 @@ import (
 
 	"sluice/api"
 	"sluice/internal/catalog"
-	"sluice/internal/gateway/run"
 	"sluice/internal/transport/wire"
 )
 
@@ -41,11 +40,6 @@ func (a admin) raiseLevel(ctx context.Context, status *api.Status) error {
 	if err := a.checkStored(ctx, status.Level); err != nil {
 		return err
 	}
-	if quotes := a.gateway.Runner.UnpromisedQuotes(); len(quotes) > 0 {
-		return api.Errorf(api.Error_INVALID, "workflows quote what follows in placeholders, which would fail at level %d. Declare each, "+
-			"or stop quoting it and wait %.0f minutes. A function's return type counts only once its worker has this release's SDK.\n%s",
-			wire.Level, run.QuoteMemory.Minutes(), validText(strings.Join(quotes, "\n")))
-	}
 	raise := &wire.Command{Body: &wire.Command_RaiseLevel{RaiseLevel: wire.Level}}
 	if _, err := wire.UnlessRefused(a.gateway.LeaderClient.Do(ctx, raise)); err != nil {
 		return err
@@ -64,7 +58,7 @@ func (a admin) checkStored(ctx context.Context, level uint32) error {
 	if err != nil {
 		return err
 	}
-	unstated := errors.Join(tools.CheckStatedAt("the configuration", level), catalog.CheckStatedFunctions(tools.Declarations))
+	unstated := errors.Join(tools.CheckStated("the configuration"), catalog.CheckStatedFunctions(tools.Declarations))
 	if unstated == nil {
 		unstated = a.checkDatabasesDiffer(ctx, tools)
 	}

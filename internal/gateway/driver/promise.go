@@ -30,8 +30,6 @@ type Pass struct {
 	LateFirst, LateMade bool
 	// Commits says of a RELEASE that an operator has made its writes, so it is refused while any of those are still prepared.
 	Commits bool
-	// AtLevel5 says that the upgrade is not finished, so the guard and the pins of release 0.4.0 will do.
-	AtLevel5 bool
 	// AtLevel6 says that the upgrade is not finished, so a gateway of 0.5.0 may have to end this promise.
 	AtLevel6 bool
 }

@@ -112,7 +112,7 @@ func (l *Link) connect(ctx context.Context, channel *channel, leader, cluster ui
 	var writer sync.WaitGroup
 	if status.Cluster == cluster && l.verify(conn, status) {
 		channel.rewind()
-		writer.Go(func() { channel.write(conn, knowsHurried(status)) })
+		writer.Go(func() { channel.write(conn) })
 		if channel == l.ordered && l.cfg.OnConnect != nil {
 			go l.cfg.OnConnect()
 		}

@@ -101,7 +101,7 @@ func (r replayer) vouchesFor(next *wire.ReplayReply) bool {
 	case !c.Pass.Writes():
 		return c.Pass.Kind == wire.Pass_PROMISE && !next.PromiseIsOpen && (r.word.covers(c) || r.lacksWord())
 	default:
-		return r.word.covers(c) && (c.Workflow != "" || r.takesWordOnOlderCommits())
+		return r.word.covers(c)
 	}
 }
 

@@ -16,7 +16,7 @@ import (
 func (db databaseClient) identify(ctx context.Context, floor *wire.Floor) {
 	renamable, ok := db.driver.(driver.Renamable)
 	hasCommitted := len(floor.GetReaches())+len(floor.GetStatements())+len(floor.GetFormer()) > 0
-	if !ok || !hasCommitted || floor.Barred || !db.logFollowsIDs() {
+	if !ok || !hasCommitted || floor.Barred {
 		return
 	}
 	if id, _ := renamable.ID(ctx, db.now().Add(proveEvery), true); id != 0 && id != floor.Id {
@@ -89,7 +89,7 @@ func (e *retryLoop) checkUnshared(ctx context.Context, deadline time.Time) drive
 // knownFloors returns those of the last heartbeat. Before the first, it asks the log.
 func (c *Relay) knownFloors(ctx context.Context) ([]*wire.Floor, error) {
 	floors, heard := c.floors.Load().([]*wire.Floor)
-	if heard || !c.logFollowsIDs() {
+	if heard {
 		return floors, nil
 	}
 	for _, name := range c.databases() {

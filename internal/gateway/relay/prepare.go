@@ -138,7 +138,7 @@ func (c *Relay) endReadLocks(ctx context.Context, service *catalog.Service) {
 // askAboutLeftovers returns the log's answer, or nil.
 func (e *retryLoop) askAboutLeftovers(ctx context.Context) (driver.Preparer, *wire.PromiseList) {
 	preparer, ok := e.driver.(driver.Preparer)
-	if !ok || e.takesOldGuards() {
+	if !ok {
 		return nil, nil
 	}
 	promises, due := preparer.Leftovers(ctx, e.deadline(), e.config.Cluster)

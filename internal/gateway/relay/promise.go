@@ -20,7 +20,7 @@ func (c *Relay) passOf(pass *wire.Pass) driver.Pass {
 	}
 	return driver.Pass{Kind: pass.Kind, Cluster: c.config.Cluster, Promise: pass.Promise, Guarded: pass.Guarded, Prepares: pass.Prepares,
 		LateFirst: pass.LateFirst, LateMade: pass.LateMade,
-		Commits: pass.Commits, AtLevel5: c.takesOldGuards(), AtLevel6: c.sharesPromisesWithOldRelays()}
+		Commits: pass.Commits, AtLevel6: c.sharesPromisesWithOldRelays()}
 }
 
 // isOutdated reports whether an intent must be withdrawn because the configuration has changed since its seal. Its gateway then

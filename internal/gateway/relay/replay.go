@@ -191,7 +191,7 @@ func (r replayer) plan(ctx context.Context, next *wire.ReplayReply, step *wire.R
 		return nil, r.errorOf(answer)
 	case r.vouchesFor(next):
 		step.Step = wire.Replay_REPLAYED
-	case r.lacksWord() && c.IsIntent() && c.Pass.Writes() && (c.Workflow != "" || r.takesWordOnOlderCommits()):
+	case r.lacksWord() && c.IsIntent() && c.Pass.Writes():
 		step.Reason = blankReason
 	case c.Workflow == "": // it stands for all that is beyond the tail, and keeps its reason
 	case !c.IsIntent(): // its key may have expired, or have been deleted

@@ -106,7 +106,7 @@ func (e *retryLoop) shutoutCommand(news *wire.ShutoutNews) *wire.Command {
 // noteShutout takes the answer to each request.
 func (e *retryLoop) noteShutout(answer driver.Answer, now time.Time) {
 	s, turnedAway := &e.health.shutouts, isTurnedAway(answer)
-	if !turnedAway && !(s.any.Load() && answered(answer)) || !e.hasKey() || !e.logKeepsShutouts() {
+	if !turnedAway && !(s.any.Load() && answered(answer)) || !e.hasKey() {
 		return
 	}
 	kind, after := e.shutoutKind(), e.shutoutBeginsAfter()

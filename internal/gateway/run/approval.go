@@ -151,6 +151,7 @@ func (t *Attempt) submit(ctx context.Context, seal *wire.Seal) (reply *wire.Repl
 			t.graceUs.Store(max(graceUs, reply.GetStale().GetDeadlineUs()-t.id.DeadlineUs))
 		}()
 	}
+	t.runner.dropHintsAtLevel6(seal)
 	done := t.passOn(ctx, seal)
 	reply, err = t.log(ctx, &wire.Command{Body: &wire.Command_Seal{Seal: seal}})
 	done() // not deferred, since it waits, and the simulator ends a killed gateway's tasks by a panic

@@ -82,7 +82,7 @@ func (o *obstacles) noteLock(name string, now time.Time) {
 	o.locks[name] = now.Add(lockPatience)
 }
 
-func (t *Attempt) mayGiveWay() bool { return t.id.Grant != 0 && !t.adopted && t.runner.View.AtLevel(6) }
+func (t *Attempt) mayGiveWay() bool { return t.id.Grant != 0 && !t.adopted }
 
 // giveWay returns nil if the attempt is to wait after all.
 func (t *Attempt) giveWay(ctx context.Context, to, reason string) error {

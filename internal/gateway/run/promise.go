@@ -174,9 +174,6 @@ func (t *Attempt) checkPreparable(seal *wire.Seal, calls []*Call) error {
 	if seal.GetDecider().GetCallMs() == 0 {
 		return nil
 	}
-	if err := t.checkLevelPrepares(seal); err != nil {
-		return err
-	}
 	var first *Call
 	for _, c := range calls {
 		if t.needToCoordinate(seal, c) < mayNotPrepare {

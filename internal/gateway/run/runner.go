@@ -59,7 +59,6 @@ type Runner struct {
 	obstacles    obstacles
 	recentWrites recentWrites
 	contention   contention
-	unpromised   unpromisedQuotes
 	macs         sync.Pool // of signers, keyed with the cluster's secret
 }
 
@@ -72,9 +71,6 @@ func (rn *Runner) Begun() uint64 { return rn.begun.Load() }
 // Abort ends an attempt, wherever it is open, and returns its outcome. That may be a commit, which won the race.
 func (rn *Runner) Abort(ctx context.Context, r *api.AbortRequest) (*api.Outcome, error) {
 	if r.ForGood { // a denial is final for its id, whichever attempt gets it
-		if err := rn.checkMayBar(r.Workflow); err != nil {
-			return nil, err
-		}
 		denial := api.Errorf(api.Error_DENIED, "aborted for good: %.256s", r.Reason)
 		return rn.abort(ctx, &wire.Attempt{Workflow: r.Workflow, Attempt: math.MaxUint32}, &wire.Abort{Reason: denial})
 	}

@@ -37,7 +37,7 @@ func (rn *Runner) signRead(read *catalog.Call) signature {
 func (t *Attempt) seenBy(c *Call, read *catalog.Call) seenRead {
 	seen := seenRead{call: t.runner.signRead(read), tool: c.asked.tool}
 	seen.found, _ = t.foundBy(c)
-	if l := t.opaqueReads[t.name(c)]; l != nil && l.result != nil && t.runner.observesTables() {
+	if l := t.opaqueReads[t.name(c)]; l != nil && l.result != nil {
 		seen.tables = l.result.Tables
 	}
 	if len(read.Arguments) <= maxSeenArguments {

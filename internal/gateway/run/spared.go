@@ -107,7 +107,7 @@ func (t *Attempt) restsOn(c *Call, read *snapshotRead) bool {
 // isObserved reports whether the lane can stop c. It cannot once a deciding call has been accepted.
 func (t *Attempt) isObserved(c *Call) bool {
 	decides := func(other *Call) bool { return other != nil && other.counts() && other.Tool.Decides }
-	return c.Tool.InLane() && t.runner.observesTables() && !slices.ContainsFunc(t.calls, decides)
+	return c.Tool.InLane() && !slices.ContainsFunc(t.calls, decides)
 }
 
 // spareSeenTables tells each write among a lane's steps the tables of the reads that will not be validated.
@@ -125,7 +125,7 @@ func (t *Attempt) spareSeenTables(calls []*Call, steps *wire.Steps) {
 // tablesToSpare returns those of the reads that c follows, and that will not be validated.
 func (t *Attempt) tablesToSpare(c *Call) (tables []string) {
 	for _, read := range t.seen {
-		if read.state != unchanged && t.knowsOnlyFrom(c, read) && t.runner.observesTables() {
+		if read.state != unchanged && t.knowsOnlyFrom(c, read) {
 			tables = append(tables, read.tables...)
 		}
 	}

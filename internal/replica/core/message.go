@@ -66,7 +66,7 @@ const (
 	hasHealth
 
 	envelopeSize = 5*8 + 1
-	// The Health of 0.4.0 ends before Spare.
+	// The Health of 0.5.0 ends before Spare.
 	healthSizeWithoutSpare, spareSize = 41, 8
 )
 

@@ -14,6 +14,6 @@ func TestAHealthWithoutSpareTimeSaysThatThereIsNone(t *testing.T) {
 	}
 	sent.Spare = 0
 	if got, err := ParseMessage(encoded[:len(encoded)-spareSize]); err != nil || *got.Health != sent {
-		t.Errorf("as 0.4.0 sends it: got %+v, %v", got.Health, err)
+		t.Errorf("as 0.5.0 sends it: got %+v, %v", got.Health, err)
 	}
 }

@@ -2,11 +2,7 @@ package auth
 
 import (
 	"context"
-	"os"
-	"path/filepath"
 	"strconv"
-
-	"github.com/cespare/xxhash/v2"
 )
 
 // fingerprintLength is how many digits of a token's hash the cluster knows.
@@ -16,19 +12,6 @@ const fingerprintLength = 16
 func (c *Caller) Fingerprint() uint64 {
 	fingerprint, _ := strconv.ParseUint(c.SHA256[:min(len(c.SHA256), fingerprintLength)], 16, 64)
 	return fingerprint
-}
-
-// File is a digest by which the cluster knows this file again after a restart. It is 0 if there is none, or if its place is not known.
-func (t *Tokens) File() uint64 {
-	host, err := os.Hostname()
-	if t == nil || err != nil {
-		return 0
-	}
-	path, err := filepath.Abs(t.file.paths[0])
-	if err != nil {
-		return 0
-	}
-	return xxhash.Sum64String(host + ":" + path)
 }
 
 // OnRemoval calls removed, on a goroutine of its own, for each token that leaves the file before ctx ends.

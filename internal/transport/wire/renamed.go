@@ -13,16 +13,6 @@ func (s *Settings) Service(name string) *ServiceLimits {
 	return nil
 }
 
-// DatabasesAt names the services whose url has a digest.
-func (s *Settings) DatabasesAt(url uint64) (names []string) {
-	for _, service := range s.GetServices() {
-		if url != 0 && service.Url == url {
-			names = append(names, service.Name)
-		}
-	}
-	return names
-}
-
 // RoutesTo names a service's routes.
 func (s *Settings) RoutesTo(service string) (names []string) {
 	for _, route := range s.GetRoutes() {

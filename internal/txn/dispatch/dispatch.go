@@ -29,8 +29,6 @@ const BuiltIn = 0
 // Owner is the orderer. It hears what becomes of every effect, whichever home has it.
 type Owner interface {
 	outbox.Owner
-	// TakeOver has the orderer owe an undo that a home has handed over: see txn/level5_spares.go.
-	TakeOver(undo *wire.Effect)
 	// Position is the latest in the orderer's log.
 	Position() uint64
 	Settings() *wire.Settings
@@ -174,8 +172,6 @@ func (d *Dispatcher) takeReturn(home uint32, item *wire.Item) {
 			d.noteAwaited(item.Effect.Id, BuiltIn) // so that its proxy goes when it finishes
 			d.owner.Parked(d.Outbox.ParkProxy(item.Effect, home))
 		}
-	case wire.Item_SPARE:
-		d.owner.TakeOver(item.Effect)
 	case wire.Item_TRACED:
 		d.traced(item.Effect, item.Before)
 	case wire.Item_LOAD:

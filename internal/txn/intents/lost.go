@@ -12,7 +12,7 @@ func (in *Table) Describe(t *attempts.Attempt, c *wire.Confirmed) {
 	decider := t.Seal().Decider
 	c.Workflow, c.Steps, c.ConfigurationVersion = t.Id.Workflow, decider.Steps, t.Seal().ConfigurationVersion
 	c.Lane, c.Incarnation, c.Number = decider.Service, in.lanes.Get(decider.Service).Incarnation, in.rows.Get(t.Born).Number
-	c.Pass = passOf(in.rows.Get(t.Born), t.Seal())
+	c.Pass = in.passOf(in.rows.Get(t.Born), t.Seal())
 	c.Databases = append(c.Databases[:0], databasesOf(decider)...)
 }
 

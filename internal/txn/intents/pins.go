@@ -41,7 +41,7 @@ func (in *Table) pin(intent *wire.PendingIntent, seal *wire.Seal) {
 	}
 	for _, held := range seal.Held {
 		for _, name := range held.Resources {
-			if in.resources.Watched(name) || in.pinsUnwatched() {
+			if in.resources.Watched(name) {
 				in.owe(intent, in.resources.UseForEffect(name))
 			}
 		}
@@ -50,7 +50,7 @@ func (in *Table) pin(intent *wire.PendingIntent, seal *wire.Seal) {
 
 // needsRow reports whether the log follows the writes to a record that a seal's intent would write.
 func (in *Table) needsRow(seal *wire.Seal, a *wire.Access) bool {
-	return !a.Decided || laneOf(seal) == "" || in.resources.Watched(a.Base.Resource) || in.pinsUnwatched()
+	return !a.Decided || laneOf(seal) == "" || in.resources.Watched(a.Base.Resource)
 }
 
 // Committed is resources.Committed for a seal's record. It does not search the record cache for a value that only a lane has.
@@ -79,9 +79,6 @@ func (in *Table) PinWatched() {
 
 // unpinned returns the watched resources that an intent would write and has not pinned. One may come several times.
 func (in *Table) unpinned(t *attempts.Attempt) (names []string) {
-	if in.pinsUnwatched() {
-		return nil
-	}
 	for _, a := range t.Seal().Records {
 		if a.Decided && slices.ContainsFunc(a.Ops, record.Writes) {
 			names = append(names, a.Base.Resource)

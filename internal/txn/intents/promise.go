@@ -72,7 +72,7 @@ func (in *Table) IsOpen(pass *wire.Pass) bool {
 }
 
 // passOf returns nil for an ordinary intent.
-func passOf(intent *wire.PendingIntent, seal *wire.Seal) *wire.Pass {
+func (in *Table) passOf(intent *wire.PendingIntent, seal *wire.Seal) *wire.Pass {
 	p := intent.Promise
 	if p == nil {
 		return nil
@@ -85,7 +85,7 @@ func passOf(intent *wire.PendingIntent, seal *wire.Seal) *wire.Pass {
 	case wire.Promise_APPLYING, wire.Promise_REMAKING:
 		pass.Kind = wire.Pass_APPLY
 	default:
-		pass.Commits = pass.Prepares && p.Verdict != nil && p.Verdict.Kind == wire.Verdict_ACCEPTED
+		pass.Commits = pass.Prepares && in.checksDone() && p.Verdict != nil && p.Verdict.Kind == wire.Verdict_ACCEPTED
 	}
 	return pass
 }
@@ -120,7 +120,7 @@ func (in *Table) Advance(t *attempts.Attempt, v *wire.Verdict, result []byte) (_
 		}
 		return nil, nil, false
 	}
-	next, final := transition(p, v, intent.Revoked != nil, stopped, t.Seal().Decider.Prepares)
+	next, final := transition(p, v, intent.Revoked != nil, stopped, t.Seal().Decider.Prepares && in.checksDone())
 	if next == wire.Promise_CALLING && p.Stage == wire.Promise_PROMISING && t.Seal().Decider.Prepares {
 		next = wire.Promise_PREPARING
 	}
@@ -134,7 +134,7 @@ func (in *Table) Advance(t *attempts.Attempt, v *wire.Verdict, result []byte) (_
 		p.DueUs = in.log.ClockUs + passRetryUs
 	}
 	if next == wire.Promise_BROKEN {
-		reason := whyBroken(t.Seal(), p, v)
+		reason := in.whyBroken(t.Seal(), p, v)
 		p.Stage = next
 		in.outbox.Park(in.Effect(t), &wire.Result{Kind: wire.Result_REFUSED, Reason: reason})
 		return nil, nil, false
@@ -144,12 +144,10 @@ func (in *Table) Advance(t *attempts.Attempt, v *wire.Verdict, result []byte) (_
 	case wire.Promise_PREPARING, wire.Promise_REMAKING:
 		e, decider := in.Effect(t), t.Seal().Decider
 		e.Steps = decider.Steps
-		e.Preparation = &wire.Preparation{Pass: passOf(intent, t.Seal()), Databases: slices.Clone(databasesOf(decider)), LostPromises: in.lostPromises()}
+		e.Preparation = &wire.Preparation{Pass: in.passOf(intent, t.Seal()), Databases: slices.Clone(databasesOf(decider)), LostPromises: in.lostPromises()}
 		in.owner.SendPreparation(t, e)
 	case wire.Promise_CALLING:
-		if in.timesCalls() {
-			p.CalledUs = in.log.ClockUs
-		}
+		p.CalledUs = in.log.ClockUs
 		in.noteCall(t.Seal())
 		in.owner.SendDecidingCall(t)
 	default:
@@ -240,7 +238,7 @@ const earlyWritesMayStand = "those of its early writes that have committed stay,
 
 const lateWritesStand = "; its late writes have been made, and stay whatever you say"
 
-func whyBroken(seal *wire.Seal, p *wire.Promise, v *wire.Verdict) string {
+func (in *Table) whyBroken(seal *wire.Seal, p *wire.Promise, v *wire.Verdict) string {
 	reason := cmp.Or(v.Reason, "the configuration of its records has changed")
 	if p.Verdict != nil {
 		return fmt.Sprintf("the rows that were reserved for it cannot be released: %s. Remove the cause, and retry", reason)
@@ -248,9 +246,7 @@ func whyBroken(seal *wire.Seal, p *wire.Promise, v *wire.Verdict) string {
 	if p.LateMade {
 		reason += lateWritesStand
 	}
-	if seal.Decider.Prepares {
-		reason += "; " + earlyWritesMayStand
-	}
+	reason += in.warningForBroken(seal.Decider, p)
 	return fmt.Sprintf("service %s has accepted its call, but the promised writes cannot be made: %s. Remove the cause and retry, "+
 		"or make the writes yourself and say done, or cancel the call yourself and give up", DecidingCall(seal).Service, reason)
 }
@@ -358,7 +354,7 @@ func (in *Table) ExplainParked(e *wire.Effect) {
 			return
 		}
 		if t.Seal().Decider.Prepares {
-			e.Parked.Reason += "; " + earlyWritesMayStand
+			e.Parked.Reason += in.warningForParked()
 		}
 	}
 }

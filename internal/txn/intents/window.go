@@ -2,6 +2,7 @@ package intents
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"sluice/internal/transport/wire"
@@ -114,7 +115,7 @@ func (in *Table) measure(l *lane, report *wire.Verdicts) {
 		l.FilledUs = in.log.ClockUs
 	}
 	in.measureByLog(l, min(tookUs, sinceLastUs), verdicts)
-	l.MeasuredUs += min(tookUs, sinceLastUs, in.relaysTimeUs(report))
+	l.MeasuredUs += min(tookUs, sinceLastUs, relaysTimeUs(report))
 	l.MeasuredVerdicts += int64(verdicts)
 	if l.MeasuredUs >= 2*windowUs {
 		// A lane that keeps up is busy with small batches at any load, so its rate shows only what it can do at least.
@@ -126,6 +127,14 @@ func (in *Table) measure(l *lane, report *wire.Verdicts) {
 		l.TurnUs = min(max(1, l.MeasuredUs/l.MeasuredVerdicts), mostUs)
 		l.MeasuredUs, l.MeasuredVerdicts = 0, 0
 	}
+}
+
+// relaysTimeUs has no bound if the relay has not said, so the log's own time counts.
+func relaysTimeUs(report *wire.Verdicts) int64 {
+	if report.BusyUs <= 0 {
+		return math.MaxInt64
+	}
+	return report.BusyUs
 }
 
 func (in *Table) measureByLog(l *lane, us int64, verdicts int) {

@@ -32,19 +32,10 @@ func (t *Table) edit(database string) *wire.LossRow {
 	return row
 }
 
-// IsOrdered reports whether a database's row is ordered, or would be if it were made now.
-func (t *Table) IsOrdered(database string) bool {
-	return t.Get(database).GetOrdered() || t.Get(database) == nil
-}
-
 // Add queues the parked effect of a lost entry for the replay, in the place of its commit. The order in which losses are named will not do:
 //
 //	a backup is restored, and lacks "cancelled"     an older one is, and lacks "paid" too     the replay ends with "paid"
 func (t *Table) Add(database string, effect uint64, c *wire.Confirmed) {
-	if !t.IsOrdered(database) {
-		t.addAsNamed(database, effect, c)
-		return
-	}
 	row := t.edit(database)
 	i, _ := slices.BinarySearch(row.Places, c.Place+1)
 	row.Effects, row.Places = slices.Insert(row.Effects, i, effect), slices.Insert(row.Places, i, c.Place)
@@ -66,16 +57,12 @@ func (t *Table) Resolved(database string, effect uint64) (over bool) {
 		return false
 	}
 	row := t.edit(database)
-	if row.Ordered {
-		row.Effects, row.Places = slices.Delete(row.Effects, i, i+1), slices.Delete(row.Places, i, i+1)
-	} else {
-		row.Open--
-	}
+	row.Effects, row.Places = slices.Delete(row.Effects, i, i+1), slices.Delete(row.Places, i, i+1)
 	return t.deleteIfOver(row)
 }
 
 func (t *Table) deleteIfOver(row *wire.LossRow) bool {
-	if row.Ordered && len(row.Effects) > 0 || row.Open > 0 || row.Replayer != 0 {
+	if len(row.Effects) > 0 || row.Replayer != 0 {
 		return false
 	}
 	t.rows.Delete(row.Database)
@@ -116,25 +103,16 @@ func (t *Table) Decide(step *wire.Replay) (effect uint64) {
 	}
 	effect = row.Current
 	row.Decided, row.DecidedId = step.Number, effect
-	switch step.Step {
-	case wire.Replay_AGAIN:
-	case wire.Replay_DIVERGED:
+	if step.Step == wire.Replay_DIVERGED {
 		row.Incarnation, row.Decided, row.DecidedId = t.log.Next(), 0, 0
-	default:
-		row.Current = 0
 	}
-	if row.Ordered { // the effect is still queued, and an older one may be by now
-		row.Current = 0
-	}
+	row.Current = 0 // the effect is still queued, and an older one may be by now
 	return effect
 }
 
 // Number gives the replay's next number to the effect that First has returned, and returns the row.
 func (t *Table) Number(database string, effect uint64) *wire.LossRow {
 	row := t.edit(database)
-	if row.Current == 0 && !row.Ordered {
-		dequeueUpTo(row, effect)
-	}
 	row.Current = effect
 	return row
 }
@@ -144,7 +122,7 @@ func (t *Table) Restored(from uint64) (barred []string, _ uint64) {
 	for _, database := range t.databases() {
 		row := t.edit(database)
 		from = min(from, row.Incarnation)
-		if !row.Ordered || len(row.Effects) == 0 {
+		if len(row.Effects) == 0 {
 			t.rows.Delete(database)
 			continue
 		}

@@ -40,10 +40,8 @@ func (t *Tail) Older(r *wire.Reach, forgotten uint64) *wire.MarkSearch {
 //	A writes to west through east's lane, and the tail drops A     B commits in west's lane
 //	west is restored to before A                                   B is replayed, and A is neither named nor counted
 func (t *Tail) keepEarlier(h *wire.HistoryRow) {
-	if KeepsMarks(t.log) {
-		for _, r := range h.Floor.Reaches {
-			h.Earlier = raise(h.Earlier, r)
-		}
+	for _, r := range h.Floor.Reaches {
+		h.Earlier = raise(h.Earlier, r)
 	}
 }
 

@@ -76,10 +76,6 @@ func (t *Tail) IDAt(s *wire.ServiceLimits, before *wire.Settings) uint64 {
 
 // FollowRenames takes each change of the settings.
 func (t *Tail) FollowRenames(before, next *wire.Settings, timelines *Timelines) {
-	if !FollowsIDs(t.log) {
-		t.followRenamesAtLevel5(before, next, timelines)
-		return
-	}
 	for _, database := range t.Databases() {
 		h, heirs := t.editHistory(database), t.Heirs(database, before, next)
 		if namesake := t.Namesake(database, next); len(heirs) == 0 && namesake != "" {

@@ -92,7 +92,6 @@ func Load(set *table.Set, owner Owner) *Outbox {
 	for job := range o.jobs.All() {
 		o.index(o.peek(job.Service), job)
 	}
-	o.requireNoRenewals(set)
 	o.listStaying()
 	return o
 }

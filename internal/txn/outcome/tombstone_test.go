@@ -9,7 +9,7 @@ import (
 )
 
 func TestNoNumberOfCommitsCrowdsATombstoneOut(t *testing.T) {
-	nowUs, tombstones, settings := int64(0), uint64(0), &wire.Settings{Level: 5}
+	nowUs, tombstones, settings := int64(0), uint64(0), &wire.Settings{Level: wire.Level}
 	s := LoadStore(table.NewSet(table.Memory{}), func() int64 { return nowUs }, func(_, _ uint64) bool { return false },
 		func() *wire.Settings { return settings }, &tombstones)
 	commit := func(workflow string) {
@@ -18,7 +18,7 @@ func TestNoNumberOfCommitsCrowdsATombstoneOut(t *testing.T) {
 		s.Keep(workflow, row)
 	}
 	commit("first")
-	tombstones, settings.Level = maxDefaultTombstones, wire.Level
+	tombstones = maxDefaultTombstones
 	commit("last")
 	nowUs = 50
 	for _, workflow := range []string{"first", "last"} {
@@ -28,7 +28,7 @@ func TestNoNumberOfCommitsCrowdsATombstoneOut(t *testing.T) {
 	}
 }
 
-func TestAtLevel5OnlyTheDefaultsTombstonesAreBoundedInNumber(t *testing.T) {
+func TestOnlyTheDefaultsTombstonesStayCrowdedOut(t *testing.T) {
 	const rowFormat = 1
 	nowUs, tombstones := int64(0), uint64(0)
 	s := LoadStore(table.NewSet(table.Memory{}), func() int64 { return nowUs }, func(_, _ uint64) bool { return false },

@@ -27,7 +27,7 @@ func (q *queue) Called(workflow string)       { q.called = append(q.called, work
 func overflowing(workflows int, pace Pace) *queue {
 	set := table.NewSet(table.Memory{})
 	log := cluster.Load(set)
-	log.Settings = &wire.Settings{QueueUs: 3e6}
+	log.Settings = &wire.Settings{Level: wire.Level, QueueUs: 3e6}
 	pace.FullUs = 3e6
 	q := &queue{pace: pace, gone: map[string]bool{}}
 	q.Table = Load(set, log, q)

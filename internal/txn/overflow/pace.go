@@ -95,7 +95,7 @@ func (o *Table) call(q *wire.OverflowRow, pace Pace) {
 		q.BusyUs = nowUs
 	}
 	everyUs := callEveryUs(pace, nowUs-q.BusyUs, o.log.Settings.QueueUs)
-	if pace.Unseen {
+	if pace.Unseen && o.callsOnlyWhatIsSpare() {
 		q.Spare = nextSpare(q.Spare, pace, everyUs*q.Spare < 1_000_000, nowUs-o.log.SweptUs)
 		if waiting := o.waiting[q.Queue]; waiting != nil {
 			q.Spare = max(q.Spare, 2*int64(waiting.Len())*min((nowUs-q.BusyUs)/1_000_000, 10*drainSeconds)/(drainSeconds*drainSeconds))

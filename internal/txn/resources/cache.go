@@ -89,7 +89,7 @@ func (t *Table) NoteRepair(name string, us int64) {
 // showsBusyByHint is for a lane's record, which has no row however busy it is.
 func (t *Table) showsBusyByHint(name string) bool {
 	_, position, _ := t.HintOf(name)
-	return position != 0 && !t.givesHintsRows()
+	return position != 0
 }
 
 // RepairTime is how long a repair of a record can be expected to take. It is the quickest of the last few, so that one

@@ -14,7 +14,7 @@ import (
 
 func TestTheIndexesOfRunningSubmissionsAgreeWithTheRows(t *testing.T) {
 	seeds.Run(t, 1, 10, func(t *testing.T, seed uint64) {
-		random, s := rand.New(rand.NewPCG(seed, 0)), newRestartable(wire.Level-uint32(seed%2))
+		random, s := rand.New(rand.NewPCG(seed, 0)), newRestartable(seed%2 == 1)
 		where := func(wanted func(*Row) bool) []*Row {
 			return slices.DeleteFunc(slices.SortedFunc(s.rows.All(), byBirth), func(row *Row) bool { return !wanted(row) })
 		}
@@ -58,7 +58,7 @@ func TestTheIndexesOfRunningSubmissionsAgreeWithTheRows(t *testing.T) {
 }
 
 func TestAGrantOutlastsTheRevokedIntentOfOneBranch(t *testing.T) {
-	s := newRestartable(wire.Level)
+	s := newRestartable(false)
 	row := s.started(&wire.Submit{Request: &api.SubmitRequest{Workflow: "w", Name: "job"}})
 	row.Branches, row.ExpiresUs = 2, 60e6
 	if s.AttemptEnded(row, &wire.Attempt{Workflow: "w", Attempt: 1, Grant: row.Grant, DeadlineUs: math.MaxInt64}, 0); row.ExpiresUs != 60e6 {

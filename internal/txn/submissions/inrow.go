@@ -25,7 +25,7 @@ const (
 
 // keepInput takes a new submission.
 func (s *Table) keepInput(row *Row, input string) {
-	if s.keepsTextsInRows() && input != "" && len(input) <= maxInputInRow && row.State != asleep { // the waker reads a sleeper's blob
+	if input != "" && len(input) <= maxInputInRow && row.State != asleep { // the waker reads a sleeper's blob
 		row.Input = strings.Clone(input)
 		return
 	}
@@ -47,7 +47,7 @@ func (s *Table) appendToRow(row *Row, steps []*api.RecordedStep) bool {
 	for _, step := range steps {
 		size += KeyBytes + 2 + len(step.ResultJson)
 	}
-	if size > maxStepsInRow || len(row.StepKeys) > 0 || s.stepsInRows >= maxStepsInRows || !s.keepsTextsInRows() {
+	if size > maxStepsInRow || len(row.StepKeys) > 0 || s.stepsInRows >= maxStepsInRows {
 		return false
 	}
 	kept := row.StepsInRow

@@ -73,9 +73,6 @@ func (s *Table) countRunning(q *queue, change int) {
 
 // mayStart is the rule, for a submission of this queue that is due.
 func (s *Table) mayStart(q *queue) bool {
-	if s.startsAll() {
-		return true
-	}
 	pace := s.pace()
 	if int64(s.running) >= cmp.Or(pace.GetMost(), window.First) || !s.hasRoomIn(pace.GetWindow(), s.running) {
 		return false
@@ -168,7 +165,7 @@ func (s *Table) isShut(q *queue) bool {
 
 // NoteHalted takes a workflow that a halted queue has turned away.
 func (s *Table) NoteHalted(workflow, queue string) {
-	if row := s.Get(workflow); row != nil && !s.startsAll() {
+	if row := s.Get(workflow); row != nil {
 		name := s.names.Edit(row.Name)
 		if name.TurnedAwayBy != queue {
 			name.TurnedAwayBy, name.TurnedAway = strings.Clone(queue), 0
@@ -239,23 +236,26 @@ func (s *Table) Spare() (perSecond int64, hasRoom bool) {
 func (s *Table) Pace(queues Queues) {
 	pace := s.paces.Edit(0)
 	switch idle := s.rows.Len() == 0; {
-	case s.startsAll() || idle && pace == nil:
+	case idle && pace == nil:
 		return
 	case idle && pace.Window.Size == 0:
 		s.forgetPace()
 		return
 	case pace == nil:
 		pace = s.paces.Insert(0)
-		pace.Window, pace.Seals = new(wire.Window), new(wire.SealWindow)
+		pace.Window = new(wire.Window)
 	}
-	window.NextForSeals(pace.Seals, window.SealSample{
-		ElapsedUs: queues.ElapsedUs, LagUs: queues.LagUs, Running: s.running, Intents: queues.Intents, Direct: queues.DirectIntents, Held: queues.SealsHeld > 0,
-	})
 	sample := window.Sample{ElapsedUs: queues.ElapsedUs, Running: s.running}
 	sample.WaitUs, pace.Swamped = s.judgeGateways()
-	sample.WaitUs += int64(queues.SealsHeld) * 1_000_000 / max(1, window.PerSecond(pace.Window))
-	pace.Queued = sample.WaitUs > window.WaitFor(noticedUs) || slices.ContainsFunc(queues.Lanes, func(l Lane) bool { return l.IsSlow })
-	window.Next(pace.Window, sample)
+	if s.watchesTheLog() {
+		pace.Seals = cmp.Or(pace.Seals, new(wire.SealWindow))
+		window.NextForSeals(pace.Seals, window.SealSample{
+			ElapsedUs: queues.ElapsedUs, LagUs: queues.LagUs, Running: s.running, Intents: queues.Intents, Direct: queues.DirectIntents, Held: queues.SealsHeld > 0,
+		})
+		sample.WaitUs += int64(queues.SealsHeld) * 1_000_000 / max(1, window.PerSecond(pace.Window))
+		pace.Queued = sample.WaitUs > window.WaitFor(noticedUs) || slices.ContainsFunc(queues.Lanes, func(l Lane) bool { return l.IsSlow })
+	}
+	s.moveWindow(pace.Window, sample)
 	pace.Most = window.Ramp(pace.Window, sample)
 	s.paceLanes(pace, queues.ElapsedUs, queues.Lanes)
 }
@@ -275,7 +275,7 @@ func (s *Table) judgeGateways() (waitUs int64, swamped []uint64) {
 		if lateUs := s.log.ClockUs - row.DueUs; lateUs > goneAfterUs+2*row.QueueingUs {
 			s.queueings.Delete(row.Gateway)
 		} else {
-			waits[row.Gateway] = window.WaitFor(max(row.QueueingUs, lateUs))
+			waits[row.Gateway] = s.waitFor(max(row.QueueingUs, lateUs))
 		}
 	}
 	if len(waits) == 0 {
@@ -306,7 +306,7 @@ func (s *Table) paceLanes(pace *wire.PaceRow, elapsedUs int64, lanes []Lane) {
 		if row.Window == nil {
 			row.Window, changed = window.New(running, lane.TurnUs), true
 		}
-		window.Next(row.Window, window.Sample{ElapsedUs: elapsedUs, Running: running, WaitUs: lane.WaitUs, AtEnd: true})
+		s.moveWindow(row.Window, window.Sample{ElapsedUs: elapsedUs, Running: running, WaitUs: lane.WaitUs, AtEnd: true})
 		kept = append(kept, row)
 	}
 	if changed = changed || len(kept) != len(pace.Lanes); changed {

@@ -69,7 +69,7 @@ func slowPauseMs(row *Row) int64 {
 // Lose counts an attempt that hung in a live worker. The workflow may be the cause, so it is not run for ever.
 // While the cluster has more work than it can do, the likelier cause is Sluice's own delay, and that is not counted.
 func (s *Table) Lose(row *Row, reason string) (counted bool) {
-	if s.isCrowded(row) {
+	if s.isCrowded(row) && !s.blamesEveryTimeOut() {
 		s.Retry(row, reason+", while the cluster had all the work that it could finish", 0)
 		return false
 	}
@@ -254,7 +254,7 @@ func (s *Table) AttemptEnded(row *Row, id *wire.Attempt, lastUndo uint64) {
 	row.LastUndo = max(row.LastUndo, lastUndo)
 	switch {
 	case id.Grant == 0 || id.Grant != row.Grant:
-	case row.Branches > 1 && id.DeadlineUs == math.MaxInt64 && s.outlastsRevokedBranches(): // its revoked intent had no deadline left
+	case row.Branches > 1 && id.DeadlineUs == math.MaxInt64: // its revoked intent had no deadline left
 		row.ExpiresUs = max(row.ExpiresUs, s.log.ClockUs+releaseWithinUs)
 	case row.Branches > 1: // the others may think until the same deadline, which an abort may lack
 		row.ExpiresUs = max(cmp.Or(id.DeadlineUs, row.ExpiresUs-releaseWithinUs), s.log.ClockUs) + releaseWithinUs

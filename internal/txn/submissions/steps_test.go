@@ -18,13 +18,13 @@ import (
 // restartable is a table over a store.
 type restartable struct {
 	*Table
-	store table.Memory
-	set   *table.Set
-	level uint32
+	store  table.Memory
+	set    *table.Set
+	isFull bool // its rows have no room for steps
 }
 
-func newRestartable(level uint32) *restartable {
-	r := &restartable{store: table.Memory{}, level: level}
+func newRestartable(isFull bool) *restartable {
+	r := &restartable{store: table.Memory{}, isFull: isFull}
 	r.load()
 	return r
 }
@@ -33,23 +33,25 @@ func (r *restartable) load() {
 	r.set = table.NewSet(r.store)
 	r.Table = Load(r.set, cluster.Load(r.set), nobody{})
 	r.log.StartEntry(0)
-	r.log.Settings.Level = r.level
+	r.log.Settings.Level = wire.Level
+	if r.isFull {
+		r.stepsInRows += maxStepsInRows
+	}
 }
 
 func (r *restartable) restart() {
-	r.log.Settings.Level = wire.Level
 	r.set.StartCheckpoint(r.store.Put)
 	for !r.set.StepCheckpoint(100) {
 	}
 	r.load()
 }
 
-// Level 5 has a blob for each input and step, which makes it the oracle.
+// A full table has a blob for each step, which makes it the oracle.
 func TestTextsInARowAreThoseThatBlobsWouldHave(t *testing.T) {
 	seeds.Run(t, 1, 40, func(t *testing.T, seed uint64) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		text := func() string { return strings.Repeat(fmt.Sprint(random.IntN(10)), random.IntN(1<<random.IntN(12))) }
-		blobs, rows := newRestartable(5), newRestartable(5+uint32(min(1, random.IntN(4))))
+		blobs, rows := newRestartable(true), newRestartable(random.IntN(4) == 0)
 		both := func(do func(s *restartable, row *Row)) {
 			do(blobs, blobs.Get("w"))
 			do(rows, rows.Get("w"))
@@ -59,7 +61,7 @@ func TestTextsInARowAreThoseThatBlobsWouldHave(t *testing.T) {
 		for range 60 {
 			switch random.IntN(12) {
 			case 0:
-				rows.level = wire.Level
+				rows.isFull = false
 				both(func(s *restartable, _ *Row) { s.restart() })
 			case 1:
 				both(func(s *restartable, row *Row) {
@@ -67,7 +69,7 @@ func TestTextsInARowAreThoseThatBlobsWouldHave(t *testing.T) {
 					s.transition(row, granted, func() { row.Grant = s.log.Next() })
 				})
 			case 2:
-				if got, want := rows.assignment(rows.Get("w")), blobs.assignment(blobs.Get("w")); !proto.Equal(got, want) {
+				if got, want := rows.assignment(rows.Get("w")), blobs.assignment(blobs.Get("w")); !proto.Equal(got, want) || got.InputJson != submit.Request.InputJson {
 					t.Fatalf("got %v, want %v", got, want)
 				}
 			default:

@@ -60,7 +60,7 @@ func companyAfter(lost int) uint32 {
 // until its last attempt: a neighbour that holds up their worker must not have it parked.
 func (s *Table) companyOfSurvivor(row *Row) uint32 {
 	switch {
-	case s.runsSuspectsAlone() || row.Lost+2 >= loops.MaxLostAttempts:
+	case s.blamesEveryTimeOut() || row.Lost+2 >= loops.MaxLostAttempts:
 		return 0
 	case isSuspect(row):
 		return row.Company
@@ -75,8 +75,6 @@ func (s *Table) loseGrantsOf(lease uint64) {
 	together, _ := h.suspects.census()
 	for _, row := range rows {
 		switch {
-		case s.runsSuspectsAlone():
-			s.lose(row, reason, stopsWorkers, 0)
 		case !isSuspect(row):
 			s.lose(row, reason, stopsWorkers, companyAfter(len(rows)))
 		case together == 1:

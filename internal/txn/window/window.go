@@ -69,15 +69,7 @@ func PerSecond(w *wire.Window) int64 { return w.GetTurnover() / one }
 
 // Next is the one transition. Between two calls, the caller counts w.Starts, and sets w.Held if the window has kept one from starting.
 func Next(w *wire.Window, s Sample) {
-	ends := max(0, w.Starts+w.Running-int64(s.Running))
-	turnover := (w.Starts + ends) * one / 2
-	if s.AtEnd {
-		turnover = ends * one
-	}
-	follow(&w.Turnover, turnover*1_000_000/max(s.ElapsedUs, 1), s, turnoverMemoryUs)
-	lifeUs := min(max(min(w.Working, int64(s.Running)*one)*1_000_000/max(w.Turnover, 1), leastLifeUs), maxLifeUs)
-	working := int64(s.Running) * one * lifeUs / (lifeUs + s.WaitUs)
-	follow(&w.Working, working, s, lifeUs)
+	lifeUs, working := average(w, s)
 	if w.Working < w.Carried {
 		follow(&w.Carried, w.Working, s, carriedLives*lifeUs)
 	} else if s.WaitUs <= TargetUs && working <= w.Working*5/4 { // a surge has not been carried yet
@@ -105,6 +97,20 @@ func Next(w *wire.Window, s Sample) {
 	w.Starts, w.Held, w.Running = 0, false, int64(s.Running)
 }
 
+// average takes a sample into the averages. It returns how long workflows live, and how many are at work now.
+func average(w *wire.Window, s Sample) (lifeUs, working int64) {
+	ends := max(0, w.Starts+w.Running-int64(s.Running))
+	turnover := (w.Starts + ends) * one / 2
+	if s.AtEnd {
+		turnover = ends * one
+	}
+	follow(&w.Turnover, turnover*1_000_000/max(s.ElapsedUs, 1), s, turnoverMemoryUs)
+	lifeUs = min(max(min(w.Working, int64(s.Running)*one)*1_000_000/max(w.Turnover, 1), leastLifeUs), maxLifeUs)
+	working = int64(s.Running) * one * lifeUs / (lifeUs + s.WaitUs)
+	follow(&w.Working, working, s, lifeUs)
+	return lifeUs, working
+}
+
 func lasted(us int64, s Sample, goesOn bool) int64 {
 	if !goesOn {
 		return 0
@@ -112,8 +118,8 @@ func lasted(us int64, s Sample, goesOn bool) int64 {
 	return us + s.ElapsedUs
 }
 
-func follow(average *int64, now int64, s Sample, memoryUs int64) {
-	*average += (now - *average) * min(s.ElapsedUs, memoryUs) / memoryUs
+func follow(mean *int64, now int64, s Sample, memoryUs int64) {
+	*mean += (now - *mean) * min(s.ElapsedUs, memoryUs) / memoryUs
 }
 
 // size is those that work, and as many as make a queue of TargetUs. A window that has left no queue has room for an eighth more,

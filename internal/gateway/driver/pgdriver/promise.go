@@ -87,7 +87,7 @@ func pinsOf(intent *driver.Intent, rows []promisedRow) (pins []pin, at int, err 
 			err = r.checkParents(step.Op, steps, rows)
 		}
 		if err == nil && steps[i].ReservesRow() {
-			err = rows[i].checkGuard(intent.Pass, &steps[i])
+			err = rows[i].checkGuard(intent.Pass)
 		}
 		if err != nil {
 			return nil, i, err

@@ -1,4 +1,0 @@
-package txn
-
-// countsPurchasesByKey is false at level 5, where every owed purchase of a service counts against each key of its rate.
-func (m *Machine) countsPurchasesByKey() bool { return m.log.Level() >= 6 }

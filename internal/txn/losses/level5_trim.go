@@ -1,4 +1,0 @@
-package losses
-
-// trimsAtEachEntry is true at level 5. From level 6 the tail is trimmed when a page opens, and once a second.
-func (t *Tail) trimsAtEachEntry() bool { return t.log.Level() < 6 }
