@@ -6,16 +6,8 @@ Each bug has a test that is expected to fail while the bug is on this page. To c
 ## Standbys
 
 - [locked-row-skips-the-standby](bugs/locked-row-skips-the-standby.md): a commit that has waited for another program's row lock is confirmed before the listed standby has it
-- [session-commit-skips-the-standby](bugs/session-commit-skips-the-standby.md): a cancelled wait passes for a commit
 - [taken-over-promise-skips-the-standby](bugs/taken-over-promise-skips-the-standby.md): a promise that is taken over skips the standby
 - [run-sees-a-write-that-aborts](bugs/run-sees-a-write-that-aborts.md): a run is shown a write that then aborts
-
-## SQLAlchemy sessions
-
-- [large-result-loses-its-writes](bugs/large-result-loses-its-writes.md): a large result loses an irreversible function's writes
-- [commit-does-not-refresh-the-session](bugs/commit-does-not-refresh-the-session.md): `db.commit()` refreshes nothing
-- [session-snapshot-precedes-the-lock](bugs/session-snapshot-precedes-the-lock.md): the snapshot precedes the function's lock
-- [session-with-a-tenants-role](bugs/session-with-a-tenants-role.md): a session that takes a tenant's role cannot be a tool
 
 ## Deploys
 
@@ -88,7 +80,6 @@ Each bug has a test that is expected to fail while the bug is on this page. To c
 
 - [read-only-while-the-disk-is-short](bugs/read-only-while-the-disk-is-short.md): a read-only second fails bookings for good
 - [missing-grant-fails-orders-for-good](bugs/missing-grant-fails-orders-for-good.md): a missing grant or a renamed column fails orders for good
-- [widened-column-fails-an-order-for-good](bugs/widened-column-fails-an-order-for-good.md): widening a column fails a sound order for good
 
 ## Reservations
 
@@ -157,4 +148,3 @@ Each bug has a test that is expected to fail while the bug is on this page. To c
 
 - [why-blames-a-carrier-that-has-answered](bugs/why-blames-a-carrier-that-has-answered.md): `sluice why` blames a carrier that has answered
 - [printed-sql-leaves-pins-unusable](bugs/printed-sql-leaves-pins-unusable.md): the printed SQL is incomplete
-- [approver-ignores-the-token-variable](bugs/approver-ignores-the-token-variable.md): `Approver` ignores `$SLUICE_TOKEN`, and gets a 401

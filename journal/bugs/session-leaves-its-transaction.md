@@ -15,7 +15,7 @@ The session was joined to the transaction that has the key, but nothing kept it 
 
 While the function runs, its connection refuses `commit` and `rollback`. A session that begins on any other connection fails before its first statement.
 
-`COMMIT` as SQL or through the raw driver still stored a key with no answer, which left the call in doubt. `ROLLBACK` dropped the key, so what followed was made at each run. The server now stops both (`_app/fence.py`).
+`COMMIT` as SQL or through the raw driver still stored a key with no answer, which left the call in doubt. `ROLLBACK` dropped the key, so what followed was made at each run. The server now stops both (`_sessions/fence.py`).
 
 | against | tried | outcome |
 | --- | --- | --- |

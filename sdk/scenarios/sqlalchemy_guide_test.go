@@ -31,8 +31,22 @@ func TestPythonSessionsAsTools(t *testing.T) {
 	rig := Start(t, Build(t, "sluice/cmd/sluice"), "runtime.lease = '1m'\nservices.shop = { driver = 'postgres', url = '"+url+"' }\n"+
 		"records.shelf = { service = 'shop', table = 'shelf', key_columns = ['sku'], columns = ['qty'] }\n"+
 		"tools.shelf = { records = 'shelf', op = 'get', key = '{sku}' }")
+	runSessionSuite(t, "sessions.py", rig, url)
+}
+
+func TestPythonSessionsActAsPlainOnes(t *testing.T) {
+	t.Parallel()
+	runSessionSuite(t, "session_twins.py", Start(t, Build(t, "sluice/cmd/sluice"), "runtime.lease = '1m'"), startDatabase(t))
+}
+
+func TestPythonSessionsUnderFaults(t *testing.T) {
+	t.Parallel()
+	runSessionSuite(t, "session_faults.py", Start(t, Build(t, "sluice/cmd/sluice"), "runtime.lease = '1m'"), startDatabase(t))
+}
+
+func runSessionSuite(t *testing.T, file string, rig *Rig, url string) {
 	_, address, _ := strings.Cut(url, "://")
-	suite := exec.CommandContext(t.Context(), python, "-m", "pytest", "-q", "-p", "no:cacheprovider", "../python/tests/sessions.py")
+	suite := exec.CommandContext(t.Context(), python, "-m", "pytest", "-q", "-p", "no:cacheprovider", "../python/tests/"+file)
 	suite.Stdout, suite.Stderr = t.Output(), t.Output()
 	suite.Env = append(os.Environ(), "SLUICE_GATEWAY="+rig.GatewayList(), "ENGINE_URL=postgresql+psycopg://"+address)
 	must(t, suite.Run())

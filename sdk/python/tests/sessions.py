@@ -296,9 +296,9 @@ def test_an_irreversible_call_runs_after_the_commit():
 
 
 def test_a_read_cannot_write():
-    with pytest.raises(sluice.RefusedError, match="read-only"):
+    with pytest.raises(sluice.CallError, match="read-only"):
         app.run(lambda tx: count(tx, "INSERT INTO notes DEFAULT VALUES RETURNING id"))
-    with pytest.raises(sluice.RefusedError, match="has ended its transaction"):
+    with pytest.raises(sluice.CallError, match="has ended its transaction"):
         app.run(lambda tx: count(tx, f"ROLLBACK; {INSERT}"))
     assert notes() == 0
 

@@ -1,3 +1,5 @@
+import http.server
+import threading
 import time
 from decimal import Decimal
 
@@ -44,3 +46,19 @@ def test_only_a_large_total_waits_for_its_approver():
             cluster.approver.approve(request)
         cluster.settle()
         assert sorted(call["amount"] for call in refunds.calls) == [200.01, 300, 500]
+
+
+def test_an_approver_takes_its_token_from_the_environment(monkeypatch):
+    class Gateway(http.server.BaseHTTPRequestHandler):
+        def do_POST(self):
+            tokens.append(self.headers["Authorization"])
+            self.rfile.read(int(self.headers["Content-Length"]))
+            self.wfile.write(b"HTTP/1.0 200 OK\r\n\r\n{}")
+
+    tokens = []
+    monkeypatch.setenv("SLUICE_TOKEN", "finance")
+    with http.server.HTTPServer(("127.0.0.1", 0), Gateway) as server:
+        for token in None, "given":
+            threading.Thread(target=server.handle_request, daemon=True).start()
+            assert sluice.Approver(f"127.0.0.1:{server.server_port}", token=token).pending() == []
+    assert tokens == ["Bearer finance", "Bearer given"]

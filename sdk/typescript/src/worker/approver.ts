@@ -16,7 +16,7 @@ export interface Approval {
   effects: { tool: string; arguments: unknown; needsApproval: boolean }[];
 }
 
-/** The token must be an approver's or an operator's, which no worker should have. The other defaults are an App's. */
+/** The token must be an approver's or an operator's, which no worker should have. The defaults are an App's. */
 export interface ApproverConfig {
   gateway?: string;
   token?: string;
@@ -33,7 +33,7 @@ interface Pending {
 export class Approver {
   readonly #config: ApproverConfig;
 
-  constructor({ gateway, token, tls }: ApproverConfig = {}) {
+  constructor({ gateway, token = process.env.SLUICE_TOKEN, tls }: ApproverConfig = {}) {
     if (!gateway && process.env.SLUICE_CA) tls ??= { ca: readFileSync(process.env.SLUICE_CA, "utf8") };
     this.#config = { gateway: gateway ?? (process.env.SLUICE_GATEWAY || "127.0.0.1:7420").split(",")[0].trim(), token, tls };
   }

@@ -35,7 +35,7 @@ class Approval:
 
 
 class Approver:
-    """Needs an approver's or an operator's token, which no worker should have. Its other defaults are an `App`'s."""
+    """Needs an approver's or an operator's token, which no worker should have. Its defaults are an `App`'s."""
 
     def __init__(self, gateway: str | None = None, *, token: str | None = None, tls: TLS | None = None):
         if tls is None and gateway is None and (authority := os.environ.get("SLUICE_CA")):
@@ -45,7 +45,7 @@ class Approver:
         secure = urllib.request.HTTPSHandler(context=tls_context(tls) if tls else None)
         self._opener = urllib.request.build_opener(urllib.request.ProxyHandler({}), secure)
         self._headers = {"Content-Type": "application/json"}
-        if token:
+        if token := token or os.environ.get("SLUICE_TOKEN"):
             self._headers["Authorization"] = f"Bearer {token}"
         if cluster := os.environ.get("SLUICE_CLUSTER"):
             self._headers["Sluice-Cluster"] = cluster

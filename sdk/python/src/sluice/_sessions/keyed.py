@@ -2,7 +2,7 @@
 
 import hashlib
 import json
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from datetime import timedelta
 from typing import Any
 
@@ -12,7 +12,9 @@ from .._errors import Refused, Retry
 from .._values.codec import plain
 from .._values.json import decode, encode
 from ..sluice_pb2 import Invocation
-from .fence import LEFT, Fence, state_of
+from .errors import Unfit, is_deliberate, refusal_of
+from .fence import LEFT, Fence, begin_quietly
+from .joined import LocksFirst
 
 INSTALL = """CREATE SCHEMA IF NOT EXISTS sluice_functions;
 CREATE TABLE IF NOT EXISTS sluice_functions.calls (key text PRIMARY KEY, answer text, expires timestamptz NOT NULL);
@@ -30,11 +32,7 @@ _CLAIM = text(
     INSERT INTO sluice_functions.calls AS calls (key, expires) VALUES (:key, now() + make_interval(secs => :seconds))
     ON CONFLICT (key) DO UPDATE SET answer = coalesce(calls.answer, '{}') RETURNING answer"""
 )
-# A confirmed call must survive the server's crash.
-_ANSWER = text(
-    """UPDATE sluice_functions.calls SET answer = :answer WHERE key = :key
-    RETURNING set_config('synchronous_commit', replace(current_setting('synchronous_commit'), 'off', 'on'), true)"""
-)
+_ANSWER = text("UPDATE sluice_functions.calls SET answer = :answer WHERE key = :key RETURNING key")
 # A reversible call has a second row, which its undo can find. That counts the calls like it that stand.
 _STAND = text(
     """INSERT INTO sluice_functions.calls AS calls VALUES (:key, '1', now() + make_interval(secs => :seconds))
@@ -51,40 +49,23 @@ _WRITTEN = text(
         AND (relation = c.oid OR relation IN (SELECT relid FROM pg_partition_tree(c.oid)))
     WHERE cardinality(parts) = 1 OR nspname = parts[cardinality(parts) - 1] LIMIT 1"""
 )
-# These classes of SQLSTATE speak of the server or of a rival, and not of the call's arguments.
-_PASSING = ("08", "40", "53", "55P03", "57", "58")
 
 
 def install(connection: Connection) -> None:
     """Makes the table of keys, unless it exists."""
-    if connection.scalar(_IS_INSTALLED):
-        return
+    begin_quietly(connection)
     try:
-        connection.exec_driver_sql("SELECT pg_advisory_xact_lock(hashtext('sluice_functions'))")
-        for statement in INSTALL.splitlines():
-            connection.exec_driver_sql(statement)
+        if not connection.scalar(_IS_INSTALLED):
+            connection.exec_driver_sql("SELECT pg_advisory_xact_lock(hashtext('sluice_functions'))")
+            for statement in INSTALL.splitlines():
+                connection.exec_driver_sql(statement)
+        connection.commit()
     except exc.ProgrammingError as error:
         raise Retry(
             f"the database lacks the table of keys ({error.orig}). Have its owner run sluice.sqlalchemy.INSTALL, "
             "and grant this role USAGE on the schema sluice_functions and all privileges on its table",
             after=5,
         ) from error
-
-
-def is_passing(error: BaseException) -> bool:
-    """Reports whether the same call may fare better later."""
-    if isinstance(error, exc.DBAPIError):
-        state = state_of(error)
-        return state.startswith(_PASSING) if state else isinstance(error, exc.OperationalError | exc.InterfaceError)
-    return isinstance(error, Retry | exc.TimeoutError)
-
-
-def refusal_of(error: Exception) -> Refused:
-    """Leaves out a failed statement's text, which a model need not hear."""
-    if isinstance(error, Refused):
-        return error
-    cause = error.orig if isinstance(error, exc.StatementError) and error.orig else error
-    return Refused(f"{type(cause).__name__}: {cause}")
 
 
 def note_call(connection: Connection, call: Invocation, result_json: str, lifetime: timedelta) -> None:
@@ -108,39 +89,45 @@ def _name_for_undo(invocation: Invocation, result_json: str) -> str:
 
 
 class KeyedRun:
-    """One run of a call or an undo."""
+    """One run of a call or an undo. Its answer stands once the transaction has committed."""
 
     def __init__(self, fence: Fence, key: str, lifetime: timedelta, barred: Sequence[str]):
         self._fence, self._connection = fence, fence.connection
         self._key, self._lifetime, self._barred = key, lifetime, barred
+        self.has_taken_effect = False
+        """It is this run whose changes the transaction holds."""
 
-    def answer(self, run: Callable[[], str], *, may_refuse: bool) -> str:
-        """Returns an earlier run's answer, or else this one's, which stands once the transaction has committed."""
-        if (earlier := self._claim()) is not None:
-            return earlier
-        self._fence.admit()
-        try:
-            return self._accept(run())
-        except Exception as error:
-            if is_passing(error):
-                raise
-            if self._fence.take_back():
-                if not (may_refuse or isinstance(error, Refused)):
-                    raise
-                return self._refuse(refusal_of(error))
-            if not may_refuse:
-                raise TypeError(LEFT) from error
-            return self._claim() or self._refuse(Refused(LEFT))  # the key was free meanwhile
+    def claim(self, locks: Iterable[str] = ()) -> str | None:
+        """Begins the transaction, and returns an earlier run's answer.
 
-    def _claim(self) -> str | None:
-        self._fence.begin(writes=True)
+        It writes even then, so that its own commit waits for any standby that lacks the earlier one.
+        """
+        self._fence.begin(writes=True, locks=locks)
         values = {"key": self._key, "seconds": self._lifetime.total_seconds()}
         answer: str | None = self._connection.scalar(_CLAIM, values)
         return answer
 
+    def answer(self, run: Callable[[], str], *, may_refuse: bool) -> str:
+        """`run` dismisses the function from the fence, and returns its result."""
+        self._fence.admit()
+        try:
+            answer = self._accept(run())
+        except LocksFirst:
+            raise
+        except Exception as error:
+            if self._fence.take_back():
+                is_no = isinstance(error, Unfit) or is_deliberate(error)
+                if not (isinstance(error, Refused) or (may_refuse and is_no)):
+                    raise
+                return self._refuse(refusal_of(error))
+            if not may_refuse:
+                raise Unfit(LEFT) from error
+            return self.claim() or self._refuse(Refused(LEFT))  # the key was free meanwhile
+        self.has_taken_effect = True
+        return answer
+
     def _accept(self, result: str) -> str:
         """Raises if a deferred constraint fails, or if the run has written a collection's table."""
-        self._fence.dismiss()
         self._connection.exec_driver_sql("SET CONSTRAINTS ALL IMMEDIATE")
         if self._barred and (table := self._connection.scalar(_WRITTEN, {"tables": json.dumps(list(self._barred))})):
             raise Refused(

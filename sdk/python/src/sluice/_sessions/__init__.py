@@ -1,0 +1,1 @@
+"""The parts of `sluice.sqlalchemy`, which runs a function with a session inside one SQL transaction."""
