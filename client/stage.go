@@ -43,19 +43,45 @@ func (c *Client) Signal(ctx context.Context, id string, value any) (accepted boo
 }
 
 // Woke is why a stage, or the handler of a failure, is run. It is the same in every run.
-type Woke struct{ *api.Woke }
+type Woke struct {
+	TimedOut   bool          // something that it waited for has not come
+	SignalJson string        // empty if it has no signal
+	Children   []*api.Ending // in the order of AfterChildren
+	Failure    *api.Ending   // the workflow whose OnFailure this is, or nil
 
-// Woke returns what has come of all that this stage waited for, or the failure that this workflow handles.
-// In any other workflow it is an error. A stage that takes this must make up for a refusal in it. One that does not take it is parked.
+	effects    []*api.Ending
+	sawRefusal func()
+}
+
+// Woke returns what has come of all that this stage waited for, or the failure that this workflow handles. In any other workflow it is an error.
+// A stage that learns of a refusal from Refused, Answer or Effects must make up for it. One that does not ask is parked.
 func (tx *Tx) Woke() (Woke, error) {
 	a := tx.run.attempt.workflow.assignment
 	if a == nil || a.Woke == nil {
 		return Woke{}, api.Errorf(api.Error_INVALID, "tx.Woke is only for a workflow that was submitted with After, or by OnFailure")
 	}
-	woke := Woke{proto.CloneOf(a.Woke)}
-	tx.locked(func() { tx.run.sawRefusal = woke.Refused() })
-	a.sawRefusal.Store(woke.Refused())
-	return woke, nil
+	given := proto.CloneOf(a.Woke)
+	return Woke{
+		TimedOut: given.TimedOut, SignalJson: given.SignalJson, Children: given.Children, Failure: given.Failure, effects: given.Effects,
+		sawRefusal: func() {
+			tx.locked(func() { tx.run.sawRefusal = true })
+			a.sawRefusal.Store(true)
+		},
+	}, nil
+}
+
+// Effects returns the held calls of the run that submitted the stage, in order, and then each record whose write is not DONE.
+func (w Woke) Effects() []*api.Ending { return w.show(w.effects) }
+
+func (w Woke) show(calls []*api.Ending) []*api.Ending {
+	if slices.ContainsFunc(calls, neverTakesEffect) {
+		w.sawRefusal()
+	}
+	return calls
+}
+
+func neverTakesEffect(e *api.Ending) bool {
+	return e.State == api.Ending_FAILED || e.State == api.Ending_DROPPED
 }
 
 // Signal decodes the signal's value. It is an error if the stage has none.
@@ -68,12 +94,12 @@ func (w Woke) Signal(into any) error {
 
 // Refused reports whether one of the held calls will never take effect: it was refused, given up or dropped. Effects says which.
 func (w Woke) Refused() bool {
-	return slices.ContainsFunc(w.Effects, func(e *api.Ending) bool { return e.State == api.Ending_FAILED || e.State == api.Ending_DROPPED })
+	return slices.ContainsFunc(w.Effects(), neverTakesEffect)
 }
 
 // Answer decodes what the one held call of a tool was answered. It is an error unless that is known.
 func (w Woke) Answer(tool string, into any) error {
-	calls := slices.DeleteFunc(slices.Clone(w.Effects), func(e *api.Ending) bool { return e.Name != tool })
+	calls := w.show(slices.DeleteFunc(slices.Clone(w.effects), func(e *api.Ending) bool { return e.Name != tool }))
 	switch {
 	case len(calls) != 1:
 		return api.Errorf(api.Error_INVALID, "this stage has waited for %d held calls of %s: use Effects", len(calls), tool)

@@ -27,6 +27,7 @@ const (
 	storeTool    = "[tools.t]\nrecords = 'r'\nkey = '{k}'\nop = 'put'\nvalue = 'v'\n[records.r]\nservice = 's'\nload = { path = '/', absent = { status = [404], has = ['error'] } }\n"
 	creditTool   = "[tools.t]\nrecords = 'r'\nkey = '{k}'\nop = 'add'\namount = 'n'\nfee = 0\nmax = inf\nrequest.path = '/'\nundo_leaves_trace = false\nundo.path = '/'\n" +
 		"[records.r]\nservice = 's'\naccount = true\nload.path = '/'\n"
+	payOut      = "[tools.pay]\nservice = 's'\nnever_refuses = true\nresources = []\n" + anyArguments
 	smtpService = "driver = 'smtp'\nurl = 'smtp://s'\n"
 	smtpTool    = "[tools.t]\nservice = 's'\nresources = []\nrequest = { from = 'a@b.c', to = 'a@b.c', subject = 's', text = 't' }\n" + anyArguments
 	sqlService  = "driver = 'postgres'\nurl = 'postgres://s/db'\n"
@@ -108,6 +109,8 @@ func TestEachStatementIsAskedFor(t *testing.T) {
 		{keyedService, strings.Replace(creditTool, "max = inf", "min = 0\nnegate = true", 1), nil},
 		{keyedService, creditTool + "sole_writer = true", nil},
 		{keyedService, creditTool + "never_refuses_undo = true", nil},
+		{keyedService, creditTool + "sole_writer = true\n" + payOut + "request.path = '/'", []string{"tools.pay: has the request of tools.t"}},
+		{keyedService, creditTool + "sole_writer = true\n" + payOut + "request.path = '/receipts'", nil},
 		{smtpService, smtpTool, []string{refused, dedupes}},
 		{smtpService + "dedupe = 'none'", smtpTool + "may_refuse = true", nil},
 		{sqlService, sqlTool, nil},

@@ -18,7 +18,7 @@ func (c *cluster) serveSettling() *client.Client {
 		if err == nil {
 			_, err = client.Call[any](ctx, tx, "mail", map[string]any{"key": id + "-" + woke.SignalJson})
 		}
-		return id + "-" + woke.GetSignalJson(), err
+		return id + "-" + woke.SignalJson, err
 	})
 	_, err := worker.Serve(c.t.Context(), map[string]client.Handler{"settle": settle}, 0)
 	must(c.t, err)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"strings"
 	"testing"
 	"time"
@@ -151,5 +152,35 @@ func TestTheCommandsShowAndSignalAStage(t *testing.T) {
 		if !strings.Contains(out.String(), want) {
 			t.Errorf("%q is missing from\n%s", want, &out)
 		}
+	}
+}
+
+func TestAGoStageThatDoesNotAskOfARefusalIsParked(t *testing.T) {
+	for name, test := range map[string]struct {
+		look func(client.Woke) any
+		want string
+	}{
+		"only its time":  {func(w client.Woke) any { return w.TimedOut }, "PARKED"},
+		"another answer": {func(w client.Woke) any { return w.Answer("page", new(any)) == nil }, "PARKED"},
+		"refused":        {func(w client.Woke) any { return w.Refused() }, "COMMITTED"},
+		"its answer":     {func(w client.Woke) any { return w.Answer("mail", new(any)) == nil }, "COMMITTED"},
+		"effects":        {func(w client.Woke) any { return len(w.Effects()) }, "COMMITTED"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			onFakeClock(t, func(t *testing.T) {
+				c := start(t)
+				c.shop.fail("/mail", http.StatusUnprocessableEntity)
+				worker := c.dial(c.gateways[0])
+				_, err := worker.Serve(t.Context(), map[string]client.Handler{
+					"close": client.Handle(func(_ context.Context, tx *client.Tx, _ any) (any, error) {
+						woke, err := tx.Woke()
+						return test.look(woke), err
+					}),
+				}, 0)
+				must(t, err)
+				must(t, submitTogether(t, worker, "parent", client.Submission{ID: "stage", Name: "close", After: client.AfterEffects()}))
+				c.curl("GetSubmission", "{'workflow':'stage','wait_ms':60000}").has("state", test.want)
+			})
+		})
 	}
 }

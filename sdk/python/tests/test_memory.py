@@ -8,6 +8,7 @@ from conftest import connect, until
 
 import sluice
 from sluice._runs.attempt import OPENED_BEFORE_AHEAD
+from sluice._wire.style import start_on
 
 
 def test_a_committed_workflow_is_freed_without_the_collector(order):
@@ -28,3 +29,21 @@ def test_a_committed_workflow_is_freed_without_the_collector(order):
             until(lambda: not attempts)
     finally:
         gc.enable()
+
+
+def test_the_collector_leaves_a_job_that_nothing_else_refers_to():
+    waits = weakref.WeakSet()
+
+    async def job(began):
+        waits.add(wait := asyncio.get_running_loop().create_future())  # as a stream's protocol knows its reader
+        began.set()
+        await wait
+
+    async def main():
+        began = asyncio.Event()
+        start_on(asyncio.get_running_loop(), job(began))
+        await began.wait()
+        gc.collect()
+        assert len(waits) == 1
+
+    asyncio.run(main())

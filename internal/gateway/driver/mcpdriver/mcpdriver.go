@@ -140,6 +140,7 @@ func (d *Driver) failed(call *driver.Call, reply *jsonrpc.Error) driver.Answer {
 
 // answer reads a tool's result. An error refuses a call only if it shows a declared sign: the
 // official servers also report an error when the tool has run to its end and returned a malformed result.
+// An error is never a success, though it may show that sign, as a declined charge has an id too.
 // A read that has crashed looks like one that found nothing, and a workflow must not commit on that "no".
 func (d *Driver) answer(call *driver.Call, result *mcp.CallToolResult, value []byte) driver.Answer {
 	evidence, texts := call.Request().Evidence, textsIn(result, value)
@@ -155,7 +156,7 @@ func (d *Driver) answer(call *driver.Call, result *mcp.CallToolResult, value []b
 		what, refused = fmt.Sprintf("gave a result of the unknown type %.40q", d.secrets.Hide([]byte(kind))), false
 	case !refused && !failed && mayHideRefusal(&evidence, result, value):
 		what = "answered with text around its JSON"
-	case !refused && (done || evidence.Done == nil && !failed && (value != nil || evidence.Refused == nil)):
+	case !refused && !failed && (done || evidence.Done == nil && (value != nil || evidence.Refused == nil)):
 		answer = driver.Answer{Kind: driver.Done}
 		answer.SetResult(d.credentials.Redact(value), d.service)
 		return answer

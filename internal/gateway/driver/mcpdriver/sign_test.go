@@ -85,3 +85,24 @@ func TestContainsIsLookedForInTheServersOwnText(t *testing.T) {
 		}
 	}
 }
+
+func TestAnErrorIsNoSuccessWhateverItShows(t *testing.T) {
+	c, err := catalog.Parse("test.toml", []byte(`
+		services.s = { driver = "mcp", command = ["s"], done.has = ["id"] }
+		tools.act.service = "s"
+		tools.look = { service = "s", tier = "read", request.done.has = ["id"] }`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, test := range []struct {
+		tool    string
+		isError bool
+		want    driver.Kind
+	}{{"act", false, driver.Done}, {"act", true, driver.NoAnswer}, {"look", false, driver.Done}, {"look", true, driver.Failed}} {
+		result := &mcp.CallToolResult{IsError: test.isError, Content: []mcp.Content{&mcp.TextContent{Text: `{"id":"ch_1"}`}}}
+		raw, _ := json.Marshal(result)
+		if got := New(c.Services["s"]).answer(&driver.Call{Tool: c.Tools[test.tool]}, result, valueOf(raw)); got.Kind != test.want {
+			t.Errorf("%+v: got %+v", test, got)
+		}
+	}
+}

@@ -120,7 +120,7 @@ func (j stageJob) submission() client.Submission {
 func seenIn(woke client.Woke) object {
 	raw := func(text string) json.RawMessage { return json.RawMessage(cmp.Or(text, "null")) }
 	endings := [][]any{}
-	for _, e := range append(slices.Concat(woke.Effects, woke.Children), woke.Failure) {
+	for _, e := range append(slices.Concat(woke.Effects(), woke.Children), woke.Failure) {
 		if e != nil {
 			endings = append(endings, []any{e.State.String(), raw(e.ResultJson)})
 		}

@@ -137,7 +137,17 @@ def _resolve(woken: asyncio.Future[None]) -> None:
 
 def start_on(loop: asyncio.AbstractEventLoop, job: Job[None]) -> None:
     """Gives a job a task, from any thread. It raises a `RuntimeError` if the loop has closed."""
-    (loop.call_soon if asyncio._get_running_loop() is loop else loop.call_soon_threadsafe)(loop.create_task, job)
+    (loop.call_soon if asyncio._get_running_loop() is loop else loop.call_soon_threadsafe)(_start_task, job)
+
+
+_running: set[asyncio.Task[None]] = set()
+
+
+def _start_task(job: Job[None]) -> None:
+    """A loop holds its tasks weakly, so the collector would end one that only a stream's reader can wake."""
+    task = asyncio.create_task(job)
+    _running.add(task)
+    task.add_done_callback(_running.discard)
 
 
 def _on_loop(loop: asyncio.AbstractEventLoop, callback: Callable[..., object], *arguments: object) -> None:
