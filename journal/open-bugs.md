@@ -6,7 +6,6 @@ Each bug has a test that is expected to fail while the bug is on this page. To c
 ## Standbys
 
 - [locked-row-skips-the-standby](bugs/locked-row-skips-the-standby.md): a commit that has waited for another program's row lock is confirmed before the listed standby has it
-- [taken-over-promise-skips-the-standby](bugs/taken-over-promise-skips-the-standby.md): a promise that is taken over skips the standby
 - [run-sees-a-write-that-aborts](bugs/run-sees-a-write-that-aborts.md): a run is shown a write that then aborts
 
 ## Deploys
@@ -33,11 +32,6 @@ Each bug has a test that is expected to fail while the bug is on this page. To c
 - [writer-answers-for-a-cut-loop](bugs/writer-answers-for-a-cut-loop.md): half of a cut-off loop commits
 - [agent-commits-half](bugs/agent-commits-half.md): an agent commits half after its framework's own tool has raised
 
-## Half a booking
-
-- [workflow-sees-half-a-booking](bugs/workflow-sees-half-a-booking.md): a workflow commits on half of a booking
-- [workflow-declines-on-half-a-booking](bugs/workflow-declines-on-half-a-booking.md): a workflow fails for good on half of a booking
-
 ## Unlocked reads
 
 - [absent-get-misses-a-statement](bugs/absent-get-misses-a-statement.md): an order is both shipped and cancelled
@@ -47,22 +41,10 @@ Each bug has a test that is expected to fail while the bug is on this page. To c
 - [promise-does-not-lock-under-a-policy](bugs/promise-does-not-lock-under-a-policy.md): a read's row stays unlocked
 - [absent-row-is-not-kept](bugs/absent-row-is-not-kept.md): a row that a booking found absent is not locked
 - [checked-row-is-freed-early](bugs/checked-row-is-freed-early.md): a row that a booking only checks is freed early
-- [late-rollback-ends-remade-read-locks](bugs/late-rollback-ends-remade-read-locks.md): an old rollback ends a remade promise's read locks
 
 ## Old snapshots
 
 - [serializable-program-misses-a-booking](bugs/serializable-program-misses-a-booking.md): a SERIALIZABLE program closes an account that has a booked order
-
-## Renamed tools
-
-- [renamed-read-loses-an-order](bugs/renamed-read-loses-an-order.md): a renamed read parks a booked order, and `done` loses it
-
-## Bookings after a restore
-
-- [stopped-replay-has-made-half](bugs/stopped-replay-has-made-half.md): a replay makes half, and says that it made none
-- [restored-promise-lists-a-key-never-sent](bugs/restored-promise-lists-a-key-never-sent.md): a restored booking is listed with a key that was never sent
-- [mended-booking-is-lost-unnamed](bugs/mended-booking-is-lost-unnamed.md): writes that were made by hand are lost, and not named
-- [replay-ignores-a-bookings-reads](bugs/replay-ignores-a-bookings-reads.md): a replay adds an order to a closed account
 
 ## Moved addresses
 
@@ -99,15 +81,10 @@ Each bug has a test that is expected to fail while the bug is on this page. To c
 - [migration-of-a-parent-table-hangs-a-booking](bugs/migration-of-a-parent-table-hangs-a-booking.md): a booked order and another program deadlock for good
 - [two-bookings-deadlock-with-two-programs](bugs/two-bookings-deadlock-with-two-programs.md): two bookings and another program deadlock for ever
 - [plain-role-cannot-break-a-deadlock](bugs/plain-role-cannot-break-a-deadlock.md): with `migrations_drain`, the documented deadlock is never broken
-- [burst-fills-prepared-slots](bugs/burst-fills-prepared-slots.md): a burst takes every prepared slot
 - [deciding-function-waits-for-its-promise](bugs/deciding-function-waits-for-its-promise.md): a deciding function waits for its own promise
-- [new-role-cannot-end-a-promise](bugs/new-role-cannot-end-a-promise.md): a new login cannot end a promise
 
 ## Leftover promises
 
-- [replay-waits-for-a-refused-promise](bugs/replay-waits-for-a-refused-promise.md): a replay waits for Sluice's own transaction
-- [refused-promise-blocks-the-replay](bugs/refused-promise-blocks-the-replay.md): a refused promise blocks a participant's replay
-- [restore-and-promise-wait-for-each-other](bugs/restore-and-promise-wait-for-each-other.md): a restore and a booking wait for each other
 - [dump-of-0-4-0-cannot-be-replayed](bugs/dump-of-0-4-0-cannot-be-replayed.md): a dump of 0.4.0 with an open booking cannot be replayed
 - [drain-never-ends-in-a-restored-dump](bugs/drain-never-ends-in-a-restored-dump.md): the documented migration hangs on a restored dump
 - [stopped-dev-leaves-locks-that-nothing-names](bugs/stopped-dev-leaves-locks-that-nothing-names.md): Ctrl-C of `sluice dev --config` strands a booking's locks

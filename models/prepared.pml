@@ -16,7 +16,8 @@ mtype:mutant = {
   NO_FLOOR,          /* A receipt is forgotten without a trace. */
   RELAY_ROLLS_BACK,  /* A relay whose verdict comes too late rolls back what is prepared. */
   SWEEP_ALL,         /* The sweep does not ask the log. */
-  READS_STAY,        /* A read lock stays though its early write is gone. */
+  NO_LANE_RECEIPT,   /* The lane makes an early write that is gone without its receipt. */
+  GONE_UNCHECKED,    /* It makes that without checking the read. */
   LATE_GOES_LAST,    /* The early write commits first though it has the only lock. */
   LATE_ALONE         /* The take is made though the early write is gone. */
 };
@@ -30,7 +31,7 @@ bit I53_AllOrNothing = 1, I53_Once = 1, I53_ReadHolds = 1, I53_NothingStaysLocke
 #define RELEASE 0
 #endif
 
-mtype:stage = { PREPARING, CALLING, APPLYING, REMAKING, RELEASING, BROKEN, COMMITTED, ABORTED };
+mtype:stage = { PREPARING, CALLING, APPLYING, RELEASING, BROKEN, COMMITTED, ABORTED };
 mtype:stage stage = PREPARING;                          /* the log */
 bit open = 1, writes, reads, receipt, floor; byte orders; /* the first database */
 bit taken, queued;                                      /* the second */
@@ -40,14 +41,14 @@ bit booked, released;
 #define committed (receipt && !mutant(NO_RECEIPT))
 
 /* The read lock is prepared first, so whoever finds the writes needs nothing else. */
-inline prepare(ready, mayFail) {
+inline prepare(ready) {
   if
   :: atomic { writes || committed -> ready = 1 }
   :: atomic { !writes && !committed && !open -> ready = 0 }
   :: atomic { !writes && !committed && open && !queued -> reads = (!mutant(NO_READ_LOCK) && !WRITES_ACCOUNT) }
      if
      :: atomic { ready = (open && !writes && !committed && !(floor && !mutant(NO_FLOOR))); when(ready) writes = 1 done }
-     :: atomic { mayFail -> ready = 0 }
+     :: ready = 0
      fi
   fi
 }
@@ -57,7 +58,7 @@ inline commit() { when(writes) writes = 0; receipt = 1; orders++; require(I53_On
 proctype preparer() {
   bit ready;
 end:
-  prepare(ready, 1);
+  prepare(ready);
   atomic {
     if
     :: stage == PREPARING -> stage = (ready -> CALLING : RELEASING)
@@ -74,35 +75,34 @@ end:
 /* This relay is paused with its apply in hand. The lane turns it away, but a COMMIT PREPARED needs no grant. */
 proctype pausedApplier() { end: stage == APPLYING && (taken || !lateFirst); atomic { commit() } }
 
-proctype remaker() {
-  bit ready;
-end:
-  do
-  :: stage == REMAKING ->
-     do
-     :: prepare(ready, 0); break
-     :: atomic { queued && reads && !writes && !committed && !mutant(READS_STAY) -> reads = 0 } /* it is busy, and the next apply finds the writes gone */
-     od;
-     stage = (ready -> APPLYING : BROKEN)
-  :: atomic { stage == RELEASING -> writes = 0; reads = 0; stage = ABORTED }
-  od
+proctype releaser() { end: atomic { stage == RELEASING -> writes = 0; reads = 0; stage = ABORTED } }
+
+/* The lane's transaction, once a relay has found the early write gone. The receipt's key makes it busy if that is back. */
+inline makeAll() {
+  if
+  :: atomic { writes || committed -> skip }
+  :: atomic { !writes && !committed && !queued && (open || mutant(GONE_UNCHECKED)) ->
+       require(I53_ReadHolds, open); orders++; require(I53_Once, orders == 1); receipt = !mutant(NO_LANE_RECEIPT); taken = 1; stage = COMMITTED }
+  :: atomic { !writes && !committed && !open && !mutant(GONE_UNCHECKED) -> stage = BROKEN }
+  :: atomic { queued && reads && !mutant(NO_BREAKER) -> queued = 0 }
+  fi
 }
 
 proctype applier() {
-  bit ready;
 end:
   do
-  :: atomic { stage == APPLYING && lateFirst && !taken && !writes -> stage = REMAKING }
+  :: stage == APPLYING && !writes && !committed && !mutant(LATE_ALONE);
+endGone:
+     if :: makeAll() fi
   :: atomic { stage == APPLYING && lateFirst && !taken && writes ->
        if :: queued && !mutant(NO_BREAKER) -> queued = 0 :: !queued -> require(I53_ReadHolds, open); taken = 1 fi }
-  :: atomic { stage == APPLYING && (taken || !lateFirst) -> ready = (writes || committed || mutant(LATE_ALONE));
+  :: atomic { stage == APPLYING && (taken || !lateFirst) && (writes || committed || mutant(LATE_ALONE)) ->
        commit(); when(mutant(READS_END_FIRST)) reads = 0 done }
 endBusy:
      if
-     :: atomic { stage == APPLYING && ready && !queued && !(reads && mutant(OWN_LOCK)) -> require(I53_ReadHolds, open || released); require(I53_AllOrNothing, orders == 1); taken = 1; stage = COMMITTED }
+     :: atomic { stage == APPLYING && !queued && !(reads && mutant(OWN_LOCK)) -> require(I53_ReadHolds, open || released); require(I53_AllOrNothing, orders == 1); taken = 1; stage = COMMITTED }
         if :: reads = 0 :: skip /* it dies */ fi
-     :: atomic { stage == APPLYING && !ready -> stage = REMAKING }
-     :: atomic { stage == APPLYING && ready && queued && reads && !mutant(NO_BREAKER) -> queued = 0 }
+     :: atomic { stage == APPLYING && queued && reads && !mutant(NO_BREAKER) -> queued = 0 }
      fi
   od
 }
@@ -122,7 +122,7 @@ proctype migration() { queued = 1; end: atomic { !reads && !writes || !queued ->
 proctype operator() { end: atomic { RELEASE -> released = 1; writes = 0; reads = 0 } }
 
 init {
-  atomic { run preparer(); run preparer(); run carrier(); run applier(); run pausedApplier(); run remaker(); run sweep(); run closer(); run migration(); run operator() }
+  atomic { run preparer(); run preparer(); run carrier(); run applier(); run pausedApplier(); run releaser(); run sweep(); run closer(); run migration(); run operator() }
   timeout;
   require(I53_NothingStaysLocked, ended && !writes && !reads || stage == BROKEN && released);
   require(I53_AllOrNothing, orders == taken && taken == booked || stage == BROKEN && (!taken || lateFirst))

@@ -25,6 +25,9 @@ func (g *Gateway) PrepareResolution(ctx context.Context, r *api.ResolveRequest) 
 			return false, g.Relay.LeaveReceipts(ctx, e.Id, []string{e.Service}, e.Links.Lost, r.ResultJson)
 		}
 	}
+	if databases := reply.GetMendedDatabases(); len(databases) > 0 && r.Action == api.ResolveRequest_DONE {
+		return false, g.Relay.LeaveMendingReceipts(ctx, r.Effect, databases)
+	}
 	if err != nil || reply.GetStoppedIntent() == nil {
 		return false, err
 	}

@@ -300,7 +300,7 @@ func TestAYesAfterAReleaseMakesTheWritesOnceOrIsParked(t *testing.T) {
 	c.want("7 0 0 0")
 }
 
-func TestDoneRollsBackNoPreparedWrite(t *testing.T) {
+func TestAPromiseThatOneDatabaseHasLostIsMissingInAll(t *testing.T) {
 	c := preparePromising(t, ownURL).addInvoices(true)
 	crm := c.db.Another(t)
 	crm.Run(t, "CREATE TABLE customers (k text PRIMARY KEY, open boolean); INSERT INTO customers VALUES ('a', true)")
@@ -314,16 +314,26 @@ func TestDoneRollsBackNoPreparedWrite(t *testing.T) {
 	const own = listPrepared + " WHERE database = current_database()"
 	c.db.Run(t, "ROLLBACK PREPARED '"+c.db.Text(t, own)+"'")
 	c.db.Run(t, "INSERT INTO invoices (request) VALUES ('first')")
-	name := crm.Text(t, own)
 	outcome := answer()
-	c.resolveAfterTimeout("DONE", c.awaitOneParked("the promised writes cannot be made"))
-	c.await("it is parked again, or has ended", func() bool {
-		return len(outcome) > 0 || strings.Contains(c.curl("ListParked", "{}").Raw, "crm still has its writes prepared")
-	})
-	crm.Run(t, "COMMIT PREPARED '"+name+"'")
-	c.resolveAfterTimeout("DONE", c.awaitOneParked("crm still has its writes prepared"))
+	parked := c.awaitOneParked("These writes are missing: counts/a, invoice, customers/a")
+	crm.Run(t, "SET lock_timeout = 1; UPDATE customers SET open = false") // so no write is left for done to end
+	c.resolveAfterTimeout("DONE", parked)
 	(<-outcome).has("outcome.state", "COMMITTED")
-	if open := crm.Text(t, "SELECT count(*) FROM customers WHERE open"); open != "0" {
+	c.want("10 0 0 0") // the take was the operator's to make
+}
+
+func TestDoneRollsBackNoPreparedWrite(t *testing.T) {
+	c := prepareParents(t, "")
+	answer := c.closeAndBook()
+	name := c.db.Text(t, listPrepared)
+	c.db.Run(t, "SET sluice_guard.force = on; ALTER TABLE counts ADD CHECK (n > 8)")
+	outcome := answer()
+	c.resolveAfterTimeout("DONE", c.awaitOneParked("run COMMIT PREPARED for its others: '"+name))
+	parked := c.awaitOneParked("db still has its writes prepared")
+	c.db.Run(t, "COMMIT PREPARED '"+name+"'")
+	c.resolveAfterTimeout("DONE", parked)
+	(<-outcome).has("outcome.state", "COMMITTED")
+	if open := c.db.Text(t, "SELECT count(*) FROM customers WHERE k = 'a' AND open"); open != "0" {
 		t.Fatal("the write to the customer is lost")
 	}
 	c.want("10 0 0 0") // the take was the operator's to make

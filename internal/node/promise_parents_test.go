@@ -51,7 +51,7 @@ func TestNoLateWriteWaitsForItsPartitionsParent(t *testing.T) {
 	}
 }
 
-func TestAPromiseThatIsMadeAgainLooksAtItsParents(t *testing.T) {
+func TestAReleasedPromiseWaitsOnlyForOthersLocksOnItsParents(t *testing.T) {
 	t.Parallel()
 	release := func(t *testing.T) (promising, func() <-chan response) {
 		c := prepareParents(t, "ALTER TABLE counts ADD FOREIGN KEY (owner) REFERENCES customers")
@@ -82,12 +82,7 @@ func TestAPromiseThatIsMadeAgainLooksAtItsParents(t *testing.T) {
 	t.Run("it now locks one itself", func(t *testing.T) {
 		c, answer := release(t)
 		c.db.Run(t, "UPDATE counts SET owner = 'a'")
-		outcome := answer()
-		parked := c.awaitOneParked("a row to which it refers")
-		c.want("10 3 0 1")
-		c.db.Run(t, "UPDATE counts SET owner = 'b'")
-		c.resolveAfterTimeout("RETRY", parked)
-		(<-outcome).has("outcome.state", "COMMITTED")
+		(<-answer()).has("outcome.state", "COMMITTED")
 		c.want("7 0 0 0")
 	})
 }

@@ -84,6 +84,9 @@ func (m *Machine) rememberReceipts(e *wire.Effect, result *wire.Result) {
 			made = &wire.Confirmed{}
 			m.intents.Describe(t, made)
 		}
+	} else if broken := m.intents.BrokenApply(e); broken != nil && len(e.Links.Receipts) > 0 {
+		receipt := e.Links.Receipts[0] // no lane has a record of it
+		made, broken.Key, broken.Server, broken.KeyEndsWallMs = broken, receipt.Key, receipt.Server, receipt.KeyEndsWallMs
 	}
 	if made == nil || !done {
 		return
@@ -97,6 +100,16 @@ func (m *Machine) rememberReceipts(e *wire.Effect, result *wire.Result) {
 			m.rememberIn(database, made.Under(receipt))
 		}
 	}
+}
+
+// lostApplies lists the promises whose applies a database has lost, and which a replay has yet to make.
+func (m *Machine) lostApplies(database string) (promises []uint64) {
+	for _, effect := range m.losses.Get(database).GetEffects() {
+		if lost := m.outbox.Parked(effect).GetLinks().GetLost(); lost.GetPass().GetKind() == wire.Pass_APPLY && !lost.Surplus {
+			promises = append(promises, lost.Pass.Promise)
+		}
+	}
+	return promises
 }
 
 // Floor implements intents.Owner.

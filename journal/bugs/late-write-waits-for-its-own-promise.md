@@ -28,4 +28,4 @@ Each preparation now looks in all the promise's databases, also when it is made 
 
 A late row whose trigger logs to a table with such a key held on real servers, since that write is early.
 
-**Tests.** `TestNoLateWriteWaitsForItsOwnPromise`, `TestNoTwoBookingsWaitForEachOthersParents`, `TestNoLateWriteWaitsForItsPartitionsParent` and `TestAPromiseThatIsMadeAgainLooksAtItsParents`.
+**Tests.** `TestNoLateWriteWaitsForItsOwnPromise`, `TestNoTwoBookingsWaitForEachOthersParents`, `TestNoLateWriteWaitsForItsPartitionsParent` and `TestAReleasedPromiseWaitsOnlyForOthersLocksOnItsParents`.

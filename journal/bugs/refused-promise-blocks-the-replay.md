@@ -1,11 +1,13 @@
 # refused-promise-blocks-the-replay: a refused promise blocks a participant's replay
 
-**Open.** Found at 0693ddee by a model that tested bookings beside PostgreSQL from outside.
+**Fixed.** Found at 0693ddee by a model that tested bookings beside PostgreSQL from outside.
 
 **How it showed.** The second database is restored from a backup made during a call that was refused. Each replay waits for that transaction, and blames "another program".
 
 **Cause.** The release is not in a participant's tail (`txn/floors.go`), and `pgdriver/early/receipts.go` spares prepared writes.
 
-**A fix to try.** Record each release in all its databases.
+**Fix.** That of [replay-waits-for-a-refused-promise](replay-waits-for-a-refused-promise.md), which needs no release in the tail.
 
-**Test.** The slow story `slow/bookings/refused_promise_blocks_the_replay.py`.
+**Test.** `TestAReplayRollsBackARefusedPromiseAndCommitsABookedOne`. The slow story `slow/bookings/refused_promise_blocks_the_replay.py`.
+
+**Cost.** None.

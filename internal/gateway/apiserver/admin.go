@@ -84,11 +84,12 @@ func describeParked(cluster string, tools *catalog.Catalog, e *wire.Effect) *api
 	}
 }
 
-// listedKey returns the key by which a service may know a parked effect. What only stands for a commit has none of its own,
+// listedKey returns the key by which a service may know a parked effect. What only stands for a commit or a preparation has none of its own,
 // and an operator who asked about that would wrongly conclude that nothing had been made.
 func listedKey(cluster string, tools *catalog.Catalog, e *wire.Effect) string {
+	service := tools.Services[e.Service]
 	switch isIntent := e.Links.GetIntent() != 0; {
-	case e.Links.GetNoop(), isIntent && len(e.Payload) == 0 && len(e.Steps) == 0:
+	case e.Links.GetNoop(), isIntent && (len(e.Payload) == 0 && len(e.Steps) == 0 || service != nil && service.HasLane):
 		return ""
 	case isIntent && e.KeyId != 0:
 		e = wire.Copy(e)

@@ -15,7 +15,7 @@ import (
 //   - PROMISE gets the verdict that the steps would get, and makes none of their writes. If it is accepted, an APPLY
 //     will be too, whatever other programs do within the declared conditions (I45). If that cannot be arranged it is busy, and its readiness is NEEDED.
 //   - APPLY ends the reservation, and makes the late steps. With any other verdict than ACCEPTED it does neither.
-//     Before that it commits the promise's prepared transactions, or else is busy, and says so if one is GONE.
+//     Before that it commits the promise's prepared transactions. If one is gone, it makes the early steps too, as an ordinary intent would.
 //   - RELEASE ends the reservation, and rolls back what is prepared. Its steps only name the rows.
 //
 // To end a reservation that does not exist does nothing (I47). Any intent is busy if a step's answer depends on how other promises end (I46).
@@ -91,8 +91,8 @@ type Preparer interface {
 	Leftovers(ctx context.Context, deadline time.Time, cluster string) (promises []uint64, due bool)
 	// EndLeftovers takes the log's answer. It also releases those whose calls are out, and that are older than the service's release_after.
 	EndLeftovers(ctx context.Context, deadline time.Time, cluster string, ended *wire.PromiseList) Answer
-	// EndReadLocks takes promises that have ended. It ends no writes, so the database may lack commits.
-	EndReadLocks(ctx context.Context, deadline time.Time, cluster string, ended []uint64)
+	// RollBackPromises takes promises that have ended. It forgets no receipt, so the database may lack commits.
+	RollBackPromises(ctx context.Context, deadline time.Time, cluster string, ended []uint64)
 }
 
 // Reach is the tables that a write may change, or on which a SQL read may depend.

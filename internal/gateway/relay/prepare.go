@@ -109,7 +109,7 @@ func earlyShares(steps []driver.Step) (shares []*share) {
 // noteLate takes all the promise's steps.
 func (s *share) noteLate(steps []driver.Step, drivers map[string]driver.Driver) {
 	for place, step := range steps {
-		if step.ReservesRow() && !s.Pass.LateMade {
+		if step.ReservesRow() {
 			s.Late = append(s.Late, driver.LateStep{Step: step, Database: drivers[step.Service().Name]})
 			s.places = append(s.places, uint32(place+1))
 		}
@@ -125,13 +125,13 @@ func (c *Relay) sweepPromises(ctx context.Context, service *catalog.Service) {
 	}
 }
 
-// endReadLocks follows a busy try of a replay, before whose end no sweep can help. Otherwise:
+// rollBackEnded follows a busy try of a replay, before whose end no sweep can help. The log does not name a promise whose apply is lost. Otherwise:
 //
-//	a standby has a promise's apply, but not the end of its read locks     the replay of a later write waits for those for ever
-func (c *Relay) endReadLocks(ctx context.Context, service *catalog.Service) {
+//	a backup has a promise that was then refused     the replay of a later write waits for its locks for ever
+func (c *Relay) rollBackEnded(ctx context.Context, service *catalog.Service) {
 	e := c.newRead(service)
 	if preparer, ended := e.askAboutLeftovers(ctx); len(ended.GetIds()) > 0 {
-		preparer.EndReadLocks(ctx, e.deadline(), e.config.Cluster, ended.Ids)
+		preparer.RollBackPromises(ctx, e.deadline(), e.config.Cluster, ended.Ids)
 	}
 }
 

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"sluice/internal/catalog"
 	"sluice/internal/gateway/driver"
 	"sluice/internal/transport/wire"
+	"sluice/internal/txn/record"
 )
 
 // sweepEvery is how often a busy lane looks for orphaned reservations again. A subordinate of a lost history may commit some late.
@@ -36,6 +38,53 @@ func (c *Relay) isOutdated(intent *wire.Intent, steps []driver.Step) bool {
 		})
 	}
 	return true
+}
+
+// bindAfterChange binds an apply that was sealed under another configuration. Prepared steps need no tool to commit. Otherwise:
+//
+//	an operator renames a SQL read during a call     the booked order is parked, though all its writes are there to commit
+//
+// If an early step cannot be made again, unbound says why. If it cannot be bound either, a step of its kind stands for it in each
+// database that may have it. err is that of a late step, for which the apply must be revoked.
+func (e *retryLoop) bindAfterChange(intent *wire.Intent) (steps []driver.Step, unbound string, err error) {
+	var decoded wire.Steps
+	if err := decoded.UnmarshalVT(intent.Steps); err != nil {
+		return nil, "", err
+	}
+	tools, dropped := e.config.Catalog, []*wire.Step(nil)
+	for _, step := range intent.Pass.Select(decoded.Steps) {
+		bound, failure := e.stepOf(step, intent.Databases...)
+		isEarly := step.Reservation == wire.Reservation_EARLY
+		if isEarly && (failure != nil || !tools.Honors(step.Route(), intent.ConfigurationVersion) && !isStillARead(step, tools)) {
+			unbound = step.Route() + " has been dropped or changed in the configuration"
+		}
+		switch {
+		case failure == nil:
+			steps = append(steps, bound)
+		case isEarly:
+			dropped = append(dropped, step)
+		default:
+			steps, err = append(steps, standInFor(step, e.service, wire.Reservation_UNRESERVED)), failure
+		}
+	}
+	for _, service := range tools.Databases() {
+		for _, step := range dropped {
+			if service == e.service || slices.Contains(intent.Databases, service.Name) {
+				steps = append(steps, standInFor(step, service, wire.Reservation_EARLY))
+			}
+		}
+	}
+	return steps, unbound, err
+}
+
+// standInFor returns a step that can only be named, and tell whether it writes.
+func standInFor(step *wire.Step, service *catalog.Service, reservation wire.Reservation) driver.Step {
+	tool := &catalog.Tool{Name: cmp.Or(step.Resource, step.Route()), Service: service}
+	standIn := driver.Step{Call: &driver.Call{Tool: tool}, Result: step.Result, Reservation: reservation}
+	if step.Op != nil && !record.Writes(step.Op) {
+		standIn.Result = &wire.Result{}
+	}
+	return standIn
 }
 
 // latestVersion is not always that of the last intent, which may be a second pass.

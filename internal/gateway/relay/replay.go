@@ -246,10 +246,10 @@ func (r replayer) replayOne(ctx context.Context, next *wire.ReplayReply) (_ *wir
 	case intent.Revoked && (!mayFail || step.Step != wire.Replay_KEPT || next.Intent.GetSurplus()):
 	case v.Kind == wire.Verdict_BUSY && v.Readiness != wire.Readiness_NEEDED, v.Kind == wire.Verdict_REVOKED && !intent.Revoked, v.Retryable:
 		step.Step, step.Reason = wire.Replay_AGAIN, v.Reason
-		r.endReadLocks(ctx, r.service)
+		r.rollBackEnded(ctx, r.service)
 	case mayFail:
 		step.Step = wire.Replay_REPLAYED
-	case v.Kind == wire.Verdict_STALE:
+	case v.Kind == wire.Verdict_STALE && !intent.Pass.Prepares: // whose reason also says which writes are missing
 		step.Reason = cmp.Or(nameOfStep(intent.Steps, v.Step), "something that it read") + " has changed"
 	default:
 		step.Reason = strings.TrimPrefix(v.Reason, "the request cannot be made: ")
@@ -291,9 +291,5 @@ func nameOfStep(steps []driver.Step, number uint32) string {
 	if number == 0 || int(number) > len(steps) {
 		return ""
 	}
-	step := steps[number-1]
-	if step.Call != nil {
-		return "the result of " + step.Call.Tool.Name
-	}
-	return step.Records.Name + "/" + step.Key
+	return steps[number-1].Name()
 }

@@ -163,6 +163,11 @@ func (c *Relay) LeaveReceipts(ctx context.Context, effect uint64, databases []st
 	return c.storeAndLog(ctx, &wire.Replay{Step: wire.Replay_RECEIPTS, Only: effect}, databases, c.receiptFor(made), result)
 }
 
+// LeaveMendingReceipts is LeaveReceipts for a promise whose apply was turned down, and so has no place in a lane.
+func (c *Relay) LeaveMendingReceipts(ctx context.Context, effect uint64, databases []string) error {
+	return c.LeaveReceipts(ctx, effect, databases, &wire.Confirmed{Key: fmt.Sprint("receipt ", c.config.Cluster, " effect ", effect)}, "")
+}
+
 // LeaveMarkers commits a new key in each database, which an older dump then lacks: see txn/marker.go.
 func (c *Relay) LeaveMarkers(ctx context.Context) error {
 	key := fmt.Sprint("marker ", c.config.Cluster, " ", c.config.Clock.Now().UnixNano())

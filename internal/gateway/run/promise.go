@@ -84,7 +84,7 @@ func (t *Attempt) needsLateFirst(seal *wire.Seal) bool {
 		isRead := a.Ops[0].Kind == wire.Op_GET && b != nil && len(t.valueBefore(first, b)) > 0 || a.Ops[0].Min != nil || a.Ops[0].Max != nil
 		return isRead && first.Tool.Records.OthersMayWrite()
 	}
-	return slices.ContainsFunc(seal.Records, isLate) && (t.verdicts.lateFirst || slices.ContainsFunc(seal.Records, isReadAndWritten))
+	return slices.ContainsFunc(seal.Records, isLate) && (t.verdicts.lateFirst || t.replicasKnowLateFirst() && slices.ContainsFunc(seal.Records, isReadAndWritten))
 }
 
 // readsBack reports whether a step needs the exact value of a record that an earlier one has written. A default or a trigger could give another after the call.

@@ -142,8 +142,8 @@ func (c caller) EndLeftovers(context.Context, time.Time, string, *wire.PromiseLi
 	return driver.Answer{Kind: driver.Done}
 }
 
-// EndReadLocks implements driver.Preparer.
-func (c caller) EndReadLocks(context.Context, time.Time, string, []uint64) {}
+// RollBackPromises implements driver.Preparer.
+func (c caller) RollBackPromises(context.Context, time.Time, string, []uint64) {}
 
 // losesPrepared stands for a release, after which no other program happens to take a row.
 func (s *service) losesPrepared(intent driver.Intent) bool {

@@ -2329,12 +2329,13 @@ type Reply struct {
 	Workflows            *api.ListWorkflowsResponse   `protobuf:"bytes,15,opt,name=workflows,proto3" json:"workflows,omitempty"`
 	Parked               []*Effect                    `protobuf:"bytes,16,rep,name=parked,proto3" json:"parked,omitempty"`
 	Audit                *AuditReply                  `protobuf:"bytes,1170,opt,name=audit,proto3" json:"audit,omitempty"`
-	Timeline             *Timeline                    `protobuf:"bytes,1630,opt,name=timeline,proto3" json:"timeline,omitempty"`                                   // for Reached
-	Promotions           uint64                       `protobuf:"varint,1501,opt,name=promotions,proto3" json:"promotions,omitempty"`                              // for a heartbeat: those of all databases together
-	LastStatements       []*Reach                     `protobuf:"bytes,1640,rep,name=last_statements,json=lastStatements,proto3" json:"last_statements,omitempty"` // for a heartbeat: see Tail.LastStatements
-	Replay               *ReplayReply                 `protobuf:"bytes,1171,opt,name=replay,proto3" json:"replay,omitempty"`                                       // not set once the replay is over
-	StoppedIntent        *StoppedIntent               `protobuf:"bytes,231,opt,name=stopped_intent,json=stoppedIntent,proto3" json:"stopped_intent,omitempty"`     // not set unless the effect stands for an intent of a stopped lane
-	Submission           *api.Submission              `protobuf:"bytes,400,opt,name=submission,proto3" json:"submission,omitempty"`                                // not set if the id is not among the submissions
+	Timeline             *Timeline                    `protobuf:"bytes,1630,opt,name=timeline,proto3" json:"timeline,omitempty"`                                       // for Reached
+	Promotions           uint64                       `protobuf:"varint,1501,opt,name=promotions,proto3" json:"promotions,omitempty"`                                  // for a heartbeat: those of all databases together
+	LastStatements       []*Reach                     `protobuf:"bytes,1640,rep,name=last_statements,json=lastStatements,proto3" json:"last_statements,omitempty"`     // for a heartbeat: see Tail.LastStatements
+	Replay               *ReplayReply                 `protobuf:"bytes,1171,opt,name=replay,proto3" json:"replay,omitempty"`                                           // not set once the replay is over
+	StoppedIntent        *StoppedIntent               `protobuf:"bytes,231,opt,name=stopped_intent,json=stoppedIntent,proto3" json:"stopped_intent,omitempty"`         // not set unless the effect stands for an intent of a stopped lane
+	MendedDatabases      []string                     `protobuf:"bytes,14830,rep,name=mended_databases,json=mendedDatabases,proto3" json:"mended_databases,omitempty"` // for that query: those of a parked apply, in which an operator's "done" must leave receipts
+	Submission           *api.Submission              `protobuf:"bytes,400,opt,name=submission,proto3" json:"submission,omitempty"`                                    // not set if the id is not among the submissions
 	Submissions          []*api.Submission            `protobuf:"bytes,401,rep,name=submissions,proto3" json:"submissions,omitempty"`
 	Schedules            *api.ListSchedulesResponse   `protobuf:"bytes,1400,opt,name=schedules,proto3" json:"schedules,omitempty"`
 	DueSchedules         *DueSchedules                `protobuf:"bytes,1401,opt,name=due_schedules,json=dueSchedules,proto3" json:"due_schedules,omitempty"`
@@ -2736,6 +2737,13 @@ func (x *Reply) GetReplay() *ReplayReply {
 func (x *Reply) GetStoppedIntent() *StoppedIntent {
 	if x != nil {
 		return x.StoppedIntent
+	}
+	return nil
+}
+
+func (x *Reply) GetMendedDatabases() []string {
+	if x != nil {
+		return x.MendedDatabases
 	}
 	return nil
 }
@@ -12872,7 +12880,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"offered_by\x18\x84\x02 \x01(\tH\x00R\tofferedBy\x125\n" +
 	"\vhas_reached\x18\xb6\x02 \x01(\v2\x11.sluice.wire.MarkH\x00R\n" +
 	"hasReachedB\x06\n" +
-	"\x04body\"\xd9\x19\n" +
+	"\x04body\"\x85\x1a\n" +
 	"\x05Reply\x12@\n" +
 	"\x0eended_promises\x18\xb8b \x01(\v2\x18.sluice.wire.PromiseListR\rendedPromises\x12$\n" +
 	"\rwants_callers\x18\x90N \x01(\bR\fwantsCallers\x12\x0e\n" +
@@ -12932,7 +12940,8 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"promotions\x12<\n" +
 	"\x0flast_statements\x18\xe8\f \x03(\v2\x12.sluice.wire.ReachR\x0elastStatements\x121\n" +
 	"\x06replay\x18\x93\t \x01(\v2\x18.sluice.wire.ReplayReplyR\x06replay\x12B\n" +
-	"\x0estopped_intent\x18\xe7\x01 \x01(\v2\x1a.sluice.wire.StoppedIntentR\rstoppedIntent\x126\n" +
+	"\x0estopped_intent\x18\xe7\x01 \x01(\v2\x1a.sluice.wire.StoppedIntentR\rstoppedIntent\x12*\n" +
+	"\x10mended_databases\x18\xees \x03(\tR\x0fmendedDatabases\x126\n" +
 	"\n" +
 	"submission\x18\x90\x03 \x01(\v2\x15.sluice.v1.SubmissionR\n" +
 	"submission\x128\n" +

@@ -2287,6 +2287,19 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.MendedDatabases) > 0 {
+		for iNdEx := len(m.MendedDatabases) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.MendedDatabases[iNdEx])
+			copy(dAtA[i:], m.MendedDatabases[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.MendedDatabases[iNdEx])))
+			i--
+			dAtA[i] = 0x7
+			i--
+			dAtA[i] = 0x9e
+			i--
+			dAtA[i] = 0xf2
+		}
+	}
 	if len(m.FullDatabases) > 0 {
 		for iNdEx := len(m.FullDatabases) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.FullDatabases[iNdEx])
@@ -15210,6 +15223,12 @@ func (m *Reply) SizeVT() (n int) {
 			n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if len(m.MendedDatabases) > 0 {
+		for _, s := range m.MendedDatabases {
+			l = len(s)
+			n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -25953,6 +25972,38 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.FullDatabases = append(m.FullDatabases, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 14830:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MendedDatabases", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MendedDatabases = append(m.MendedDatabases, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

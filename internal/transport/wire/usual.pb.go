@@ -3172,6 +3172,7 @@ func _(m *Reply) {
 		m.LastStatements,
 		m.Replay,
 		m.StoppedIntent,
+		m.MendedDatabases,
 		m.Submission,
 		m.Submissions,
 		m.Schedules,
@@ -3247,6 +3248,7 @@ func (m *Reply) Append(b []byte) []byte {
 		len(m.LastStatements) > 0 ||
 		m.Replay != nil ||
 		m.StoppedIntent != nil ||
+		len(m.MendedDatabases) > 0 ||
 		len(m.Submissions) > 0 ||
 		m.Schedules != nil ||
 		m.DueSchedules != nil ||

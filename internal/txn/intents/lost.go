@@ -16,6 +16,18 @@ func (in *Table) Describe(t *attempts.Attempt, c *wire.Confirmed) {
 	c.Databases = append(c.Databases[:0], databasesOf(decider)...)
 }
 
+// BrokenApply describes the writes for which a parked effect stands, or returns nil unless that is an apply which was turned down.
+func (in *Table) BrokenApply(e *wire.Effect) *wire.Confirmed {
+	intent := in.rows.Get(e.GetLinks().GetIntent())
+	if p := intent.GetPromise(); p.GetStage() != wire.Promise_BROKEN || p.Verdict != nil || intent.Effect != e.Id || !in.keepsMendedApplies() {
+		return nil
+	}
+	t := in.attempts.BornAt(e.Links.Intent)
+	decider := t.Seal().Decider
+	return &wire.Confirmed{Workflow: t.Id.Workflow, Steps: decider.Steps, ConfigurationVersion: t.Seal().ConfigurationVersion, Databases: slices.Clone(databasesOf(decider)),
+		Pass: &wire.Pass{Kind: wire.Pass_APPLY, Promise: intent.Promise.Id, Prepares: decider.Prepares, LateFirst: intent.Promise.LateMade, LateMade: intent.Promise.LateMade}}
+}
+
 // Grant returns that of a database's lane, or 0 if no relay may use it.
 func (in *Table) Grant(service string) uint64 {
 	if l := in.lanes.Get(service); l != nil && !l.Stopped {

@@ -21,7 +21,7 @@ import (
 //	CALLING     the call is in the outbox. Only its answer, or an operator, ends this stage
 //	APPLYING    after a yes, the prepared transactions commit, and the lane makes the late steps. This verdict gives the epoch.
 //	            With late_first that takes two passes, and the late steps have the first
-//	REMAKING    a prepared transaction was found to be gone, so it is made again
+//	REMAKING    only for a relay of level 6, which has a prepared transaction made again if that is gone
 //	RELEASING   after a no, a revocation or a failure to prepare, the lane only ends all that
 //
 // It keeps its locks throughout, and has more of them than other intents do (phases.go).
@@ -360,15 +360,19 @@ func (in *Table) ExplainParked(e *wire.Effect) {
 }
 
 // EndedPromises says which of a database's prepared transactions may be rolled back (I54). It does not say that
-// of a promise that a restore has cut off, whose call may stand. It also names those that a later yes would make again.
-func (in *Table) EndedPromises(asked *wire.PromiseList) *wire.PromiseList {
+// of a promise that a restore has cut off, whose call may stand, nor of those whose applies await a replay. It also names those whose calls are out.
+func (in *Table) EndedPromises(asked *wire.PromiseList, lostApplies []uint64) *wire.PromiseList {
 	open, calling := map[uint64]bool{}, map[uint64]bool{}
+	for _, id := range lostApplies {
+		open[id] = true
+	}
 	lost := wire.Intents{OrphansBefore: in.log.Position, LostPromises: in.log.LostPromises}
 	ended := &wire.PromiseList{}
 	ended.EndedBefore, _ = lost.Orphans(asked.Database)
 	for born := range in.promises {
 		p := in.rows.Get(born).Promise
-		open[p.Id], calling[p.Id], ended.EndedBefore = true, p.Stage == wire.Promise_CALLING, min(ended.EndedBefore, p.Id)
+		isGivenUp := p.Verdict != nil && p.Verdict.Kind != wire.Verdict_ACCEPTED // though a barred lane cannot take its release
+		open[p.Id], calling[p.Id], ended.EndedBefore = !isGivenUp, p.Stage == wire.Promise_CALLING, min(ended.EndedBefore, p.Id)
 	}
 	for _, id := range asked.Ids {
 		if calling[id] {

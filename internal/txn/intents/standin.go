@@ -15,6 +15,14 @@ func (in *Table) standIn(t *attempts.Attempt, intent *wire.PendingIntent) *wire.
 		e.Payload, e.Steps = bytes.Clone(sent.Payload), bytes.Clone(sent.Steps)
 		e.KeyId, e.KeyGeneration, e.KeyLeadership = sent.Id, sent.Generation, sent.Leadership
 	}
+	if in.hidesKey(intent) {
+		e.Payload, e.Steps = bytes.Clone(DecidingCall(t.Seal()).Payload), nil
+	}
 	in.outbox.Cancel(intent.Effect)
 	return e
+}
+
+// hidesKey reports whether the backup has a promise without its call, which may have been made all the same.
+func (in *Table) hidesKey(intent *wire.PendingIntent) bool {
+	return intent.Promise != nil && intent.Promise.Stage != wire.Promise_CALLING && in.listsCallsWithoutKeys()
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgx/v5/pgtype"
 
 	"sluice/internal/catalog"
+	"sluice/internal/gateway/driver/pgdriver/early"
 )
 
 // usableSQL returns what keeps the role from using Sluice's own tables, or "".
@@ -36,6 +37,7 @@ func (d *Driver) Check(ctx context.Context, c *catalog.Catalog) (mistakes []stri
 		return mistakes
 	}
 	check("services."+d.service.Name, d.checkCanceller)
+	check("services."+d.service.Name, checkOwners)
 	check("services."+d.service.Name, d.checkStandbys)
 	if slices.ContainsFunc(d.service.Postgres.Collections, func(r *catalog.Records) bool { return r.Documents }) {
 		check("runtime.records", checkEncoding)
@@ -55,6 +57,14 @@ func (d *Driver) Check(ctx context.Context, c *catalog.Catalog) (mistakes []stri
 		})
 	}
 	return append(mistakes, d.checkLateWrites(ctx, c)...)
+}
+
+func checkOwners(ctx context.Context, conn *pgconn.PgConn) error {
+	var mistake string
+	if _, err := exchange(ctx, conn, query{sql: early.ForeignOwnersSQL, onRow: scan(&mistake)}); err != nil || mistake == "" {
+		return err
+	}
+	return misfitf("%s", mistake)
 }
 
 // checkLateWrites says what keeps the writes of a collection that is declared for promises from being late.

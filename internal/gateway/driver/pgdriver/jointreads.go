@@ -37,9 +37,10 @@ const (
 var _ driver.LockHolder = (*Driver)(nil)
 
 // exposedReads returns the steps by which an intent has only read a row that another program may write, if it writes in another database.
-// A promise has locks of its own (promisereads.go). A row that is absent has no lock, in one database or in several.
+// A promise has locks of its own (promisereads.go), and its apply has such steps only if those are gone.
+// A row that is absent has no lock, in one database or in several.
 func exposedReads(intent *driver.Intent) (reads []*driver.Step) {
-	if len(intent.Participants) == 0 || intent.Pass.Kind != wire.Pass_ORDINARY || endsStale(intent.Steps) {
+	if len(intent.Participants) == 0 || !intent.Pass.Kind.Writes() || endsStale(intent.Steps) {
 		return nil
 	}
 	for i := range intent.Steps {
@@ -205,7 +206,7 @@ func (j *joint) releaseReads(ctx context.Context) {
 }
 
 func (d *Driver) endHolder(ctx context.Context, name string) error {
-	if err := d.ask(ctx, query{sql: "ROLLBACK PREPARED " + quoteText(name), parseAgain: true}); !hasCode(err, undefinedObject) {
+	if err := d.borrowBy(ctx, d.pool.Acquire, func(conn *pgconn.PgConn) error { return endByName(ctx, conn, "ROLLBACK", name) }); !hasCode(err, undefinedObject) {
 		return err
 	}
 	return nil

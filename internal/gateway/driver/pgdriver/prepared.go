@@ -14,6 +14,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"sluice/internal/gateway/driver"
+	"sluice/internal/gateway/driver/pgdriver/early"
 )
 
 // A lane has two more rows in sluice_progress for each participant. Both hold the last number and the token of a batch.
@@ -63,7 +64,16 @@ func endingSQL(how, vote string, token uint64) string {
 }
 
 func endPrepared(ctx context.Context, conn *pgconn.PgConn, how, vote string, token uint64) error {
-	_, err := exchange(ctx, conn, query{sql: endingSQL(how, vote, token), parseAgain: true})
+	return endByName(ctx, conn, how, strings.Trim(subordinateLiteral(vote, token), "'"))
+}
+
+// endByName ends a prepared transaction, which the gateways' last login may have made.
+func endByName(ctx context.Context, conn *pgconn.PgConn, how, name string) error {
+	statement := how + " PREPARED " + quoteText(name)
+	_, err := exchange(ctx, conn, query{sql: statement, parseAgain: true})
+	if hasCode(err, insufficientPrivilege) {
+		return early.EndAsOwner(ctx, conn, statement, name)
+	}
 	return err
 }
 

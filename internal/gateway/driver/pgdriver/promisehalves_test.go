@@ -55,13 +55,46 @@ func TestLateWritesMayGoFirst(t *testing.T) {
 			l.want("SELECT name FROM customers WHERE k = 'ann'", "x")
 			l.one("accepted", l.read("look"))
 		},
-		"but not if the early ones are gone": func(l *lab) {
+		"if the early ones are gone, the first apply makes all or nothing": func(l *lab) {
 			p := l.promiseLateFirst()
 			l.rollBackPrepared()
-			if v := p.try(wire.Pass_APPLY, false)[0]; v.Readiness != wire.Readiness_GONE {
-				l.Fatal(v)
-			}
+			l.db.Run(l, "UPDATE customers SET name = 'y'")
+			l.wantIn(l.wantVerdicts(p.try(wire.Pass_APPLY, false), "stale")[0].Reason, "These writes are missing: stock/a, customers/ann")
 			l.want(shopState, "10/1 0 0 0 1")
+			l.db.Run(l, "UPDATE customers SET name = NULL")
+			for _, lateMade := range []bool{false, true} {
+				l.wantVerdicts(p.try(wire.Pass_APPLY, lateMade), "accepted")
+				l.want(shopState, "9/0 0 0 0 0")
+				l.want("SELECT name FROM customers WHERE k = 'ann'", "x")
+			}
+			l.want(markers, "0")
+		},
+		"if the early ones go between the two applies, the second makes only those": func(l *lab) {
+			p := l.promiseLateFirst()
+			l.wantVerdicts(p.try(wire.Pass_APPLY, false), "accepted")
+			l.rollBackPrepared()
+			l.wantVerdicts(p.try(wire.Pass_APPLY, true), "accepted")
+			l.want(shopState, "9/0 0 0 0 0")
+			l.want("SELECT name FROM customers WHERE k = 'ann'", "x")
+		},
+		"a command that waits for the early ones, and has the lane wait, gives way": func(l *lab) {
+			p := l.promiseLateFirst()
+			result := l.meanwhile("LOCK sluice_verdicts")
+			intent := secondPass(wire.Pass_APPLY, 1, p.late, p.early)
+			intent.Pass.LateFirst = true
+			l.await(func() bool {
+				l.tryInLane(intent)
+				return l.db.Text(l, "SELECT count(*) FROM pg_locks WHERE relation = 'sluice_verdicts'::regclass AND mode = 'AccessExclusiveLock'") == "0"
+			})
+			l.wantIn(result(), "57014")
+		},
+		"but not at level 6, whose gateways would not know the transaction's name": func(l *lab) {
+			l.startPromising(shopSchema, shopConfig)
+			l.Cleanup(l.rollBackPrepared)
+			intent := pass(wire.Pass_PROMISE, 1, l.get("customers/ann"), l.put("customers/ann", `{"name":"x"}`))
+			intent.Pass.AtLevel6 = true
+			l.wantVerdicts([]*wire.Verdict{l.driver.Prepare(l.Context(), soon(), &intent, driver.Floor{}, driver.LateWrites)}, "accepted")
+			l.want(preparedKinds, "writes")
 		},
 		"a program that has a late row, and waits for an early one, gives way": func(l *lab) {
 			p := l.promiseLateFirst()
@@ -115,4 +148,66 @@ func TestReportsBesideHalves(t *testing.T) {
 		}
 	}
 	runAll(t, checks)
+}
+
+// totalsSchema has a trigger keep a total, in a partition of a table that no step of a booking names.
+const totalsSchema = shopSchema + `CREATE TABLE totals (k text PRIMARY KEY, n int) PARTITION BY LIST (k); CREATE TABLE all_totals PARTITION OF totals DEFAULT;
+	INSERT INTO totals VALUES ('all', 0); CREATE TABLE notes (k text PRIMARY KEY, text text);
+	CREATE FUNCTION tally() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN UPDATE all_totals SET n = n + 1; RETURN NULL; END $$;
+	CREATE TRIGGER tally AFTER INSERT ON customers FOR EACH ROW EXECUTE FUNCTION tally();`
+
+func TestNoIntentSeesWhatAHalfsCodeHasWritten(t *testing.T) {
+	// promise returns a booking's late steps and its early ones.
+	promise := func(l *lab, resource string) (take, writes steps) {
+		l.startPromising(totalsSchema, shopConfig+collection("totals", "n")+collection("notes", "text"))
+		l.catalog.Services["s"].MeetsPromises = true
+		take, writes = steps{shared(l.add("stock/a", -1))}, steps{l.put(resource, `{}`)}
+		l.pass("accepted", wire.Pass_PROMISE, 1, take...)
+		l.prepare("accepted", 1, writes...)
+		return take, writes
+	}
+	showHalf := func(l *lab, resource string) (finish func()) {
+		take, writes := promise(l, resource)
+		other := l.outsider("SELECT FROM stock WHERE k = 'a' FOR UPDATE")
+		l.end("busy", wire.Pass_APPLY, 1, take, writes)
+		return func() {
+			l.must(other.Rollback(l.Context()))
+			l.awaitApply(1, take, writes)
+		}
+	}
+	note := func(l *lab) driver.Step { return l.put("notes/audit", `{}`) }
+	runAll(t, map[string]func(*lab){
+		"though it writes there, or declines, but others pass": func(l *lab) {
+			finish := showHalf(l, "customers/cy")
+			declines := l.get("totals/all")
+			declines.Op.OfDecline = true
+			for range 2 { // the first batch meets the half in its transaction, and the second before that
+				l.decide("busy busy busy busy accepted", steps{l.get("totals/all"), note(l)}, steps{declines}, steps{l.add("totals/all", -1)},
+					steps{l.call("nothing", `{}`)}, steps{l.get("revenue/all"), note(l)})
+			}
+			finish()
+			l.one("accepted", l.get("totals/all"), note(l))
+		},
+		"nor before the apply in its own batch": func(l *lab) {
+			take, writes := promise(l, "customers/cy")
+			audit := driver.Intent{Steps: steps{l.saw("totals/all", `{"n":1}`), note(l)}}
+			l.wantVerdicts(l.passes(audit, secondPass(wire.Pass_APPLY, 1, take, writes)), "busy accepted")
+		},
+		"a half that has run no code stops no reader of named rows": func(l *lab) {
+			showHalf(l, "notes/booked")
+			l.one("accepted", l.get("notes/audit"), note(l))
+		},
+		"a marker of level 6 stands for all tables": func(l *lab) {
+			showHalf(l, "notes/booked")
+			l.db.Run(l, "UPDATE sluice_verdicts SET found = '' WHERE kind = 'MARKER'")
+			l.one("busy", l.get("totals/all"), note(l))
+		},
+		"no call rests on it": func(l *lab) {
+			finish := showHalf(l, "customers/cy")
+			l.prepare("accepted", 2, l.get("revenue/all"))
+			l.wantIn(l.prepare("busy", 3, l.get("totals/all")).Reason, "others are yet to be made")
+			finish()
+			l.prepare("accepted", 4, l.get("totals/all"))
+		},
+	})
 }

@@ -30,8 +30,8 @@ const parentsSQL = `SELECT DISTINCT format('SELECT FROM %s p WHERE %s', confreli
 var errParentLocked = errors.New("a row to which it refers is locked, so it cannot be a late write")
 
 // checkParents follows the early steps. It numbers the late ones after those.
-func (p *preparation) checkParents(ctx context.Context, t *transaction) error {
-	if !p.lateFirst {
+func (p *preparation) checkParents(ctx context.Context) error {
+	if !p.pass.LateFirst {
 		return nil
 	}
 	var asked []*Driver
@@ -41,7 +41,7 @@ func (p *preparation) checkParents(ctx context.Context, t *transaction) error {
 			continue
 		}
 		asked = append(asked, database)
-		if err := p.checkParentsIn(ctx, t, database); err != nil {
+		if err := p.checkParentsIn(ctx, database); err != nil {
 			return err
 		}
 	}
@@ -49,7 +49,7 @@ func (p *preparation) checkParents(ctx context.Context, t *transaction) error {
 }
 
 // checkParentsIn takes two round trips, or one if no late row's table has a foreign key.
-func (p *preparation) checkParentsIn(ctx context.Context, t *transaction, database *Driver) error {
+func (p *preparation) checkParentsIn(ctx context.Context, database *Driver) error {
 	return database.borrowBy(ctx, database.pool.Acquire, func(conn *pgconn.PgConn) error {
 		var lists, probes []query
 		blame := func(step int) error {
@@ -79,18 +79,6 @@ func (p *preparation) checkParentsIn(ctx context.Context, t *transaction, databa
 		}
 		preparedOn(conn).ranUserCode = true // as a policy's
 		switch err := exchangeAndRollBack(ctx, conn, probes...); {
-		case locked >= 0 && !p.isNew && database == p.driver:
-			// A promise that is made again cannot change its forms, so it would give way to its own lock for ever.
-			// Once t shares each parent, a lock that is still seen is t's.
-			first := locked
-			locked = -1
-			if _, err := t.send(ctx, probes...); err != nil || locked >= 0 {
-				return blame(first)
-			}
-			if err := exchangeAndRollBack(ctx, conn, probes...); err != nil || locked < 0 {
-				return blame(first)
-			}
-			return misfitf("%s: its own early writes have that lock", blame(locked))
 		case locked >= 0:
 			return blame(locked)
 		case err != nil && causeOf(err) == causeIntent: // if another step is to blame, the next seal's probes show that

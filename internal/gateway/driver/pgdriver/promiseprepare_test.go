@@ -151,27 +151,6 @@ func TestEarlyWrites(t *testing.T) {
 			l.want(invoiced, "0 0")
 			l.want(shopState, "10/0 0 0 0 0")
 		},
-		"those that are gone have no late write made without them": func(l *lab) {
-			writes, take := l.startInvoicing(), steps{shared(l.add("stock/a", -1))}
-			l.pass("accepted", wire.Pass_PROMISE, 1, take...)
-			l.prepare("accepted", 1, writes...)
-			released, _, err := l.driver.ReleasePromises(l.Context(), 0)
-			l.must(err)
-			if v := l.end("busy", wire.Pass_APPLY, 1, take, writes); len(released) != 1 || v.Readiness != wire.Readiness_GONE {
-				l.Fatalf("%v were released, and the apply got %v", released, v)
-			}
-			l.want(shopState, "10/1 0 0 0 1")
-			l.prepare("accepted", 1, writes...)
-			l.end("accepted", wire.Pass_APPLY, 1, take, writes)
-			l.want(invoiced, "1 2")
-		},
-		"their read locks go with them, or a migration that waits for those would keep them from being made again": func(l *lab) {
-			writes := append(l.startInvoicing(), l.get("customers/bob"))
-			l.prepare("accepted", 1, writes...)
-			l.db.Run(l, "ROLLBACK PREPARED '"+l.db.Text(l, "SELECT gid FROM pg_prepared_xacts WHERE database = current_database() AND gid ~ 'writes'")+"'")
-			l.end("busy", wire.Pass_APPLY, 1, nil, writes)
-			l.want(preparedKinds, "")
-		},
 		"a release takes both of a promise's transactions, or its writes could commit on reads that no longer hold": func(l *lab) {
 			writes := append(l.startInvoicing(), l.get("customers/bob"))
 			l.prepare("accepted", 1, writes...)

@@ -165,9 +165,9 @@ func (r promisedRow) readHeld(into *int64) query {
 }
 
 // checkHeld is promising.checkHeld for a row that is locked. A rehearsal asks what a step would find if no promise were applied, so it clears the holds.
-// An apply waits for no units, since it has had its own. If those were lost, the table's check refuses it, and it is parked.
+// A late write waits for no units, since it has had its own. If those were lost, the table's check refuses it, and it is parked.
 func (s *stepper) checkHeld(ctx context.Context, step *driver.Step, u *usage, after []byte) error {
-	if !u.mayBeHeld() || step.Op.Kind == wire.Op_GET || s.Pass.Kind == wire.Pass_APPLY {
+	if !u.mayBeHeld() || step.Op.Kind == wire.Op_GET || s.Pass.Kind == wire.Pass_APPLY && step.ReservesRow() {
 		return nil
 	}
 	p, err := promisingOf(ctx, s.send, u.table)

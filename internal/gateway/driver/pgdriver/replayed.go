@@ -64,11 +64,13 @@ func (s *stepper) mustBeExact() bool { return s.Replay != nil && !s.Replay.Inexa
 // checkReplayed precedes each write to a record. It refuses one that a replay must not make.
 func (s *stepper) checkReplayed(ctx context.Context, w rowWrite) error {
 	u := w.u
-	found := func(value []byte) bool { return slices.Contains(s.Replay.Overwritten, digestOfRecord(u, value)) }
-	switch addCreates := u.addsUnread() && s.records[u].initial == nil; {
-	case s.Replay == nil, !s.Pass.Kind.Writes(), u.records == s.driver.markers:
+	if s.Replay == nil || !s.Pass.Kind.Writes() || u.records == s.driver.markers {
 		return nil
-	case u.overwrites && len(s.Replay.Overwritten) > 0 && !found(s.records[u].initial):
+	}
+	found := func(value []byte) bool { return slices.Contains(s.Replay.Overwritten, digestOfRecord(u, value)) }
+	isRecorded := len(s.Replay.Overwritten) > 0 && (u.firstStep >= s.Replay.Unrecorded || found(s.records[u].initial))
+	switch addCreates := u.addsUnread() && s.records[u].initial == nil; {
+	case u.overwrites && isRecorded && !found(s.records[u].initial):
 		return misfitf("%s has changed", u.resource())
 	case addCreates && found(anyValue):
 		return misfitf("%s has been deleted", u.resource())
@@ -76,7 +78,7 @@ func (s *stepper) checkReplayed(ctx context.Context, w rowWrite) error {
 		return nil
 	case addCreates && !found(nil):
 		return inexact("it is not known whether %s existed before, so it may have been deleted", u.resource())
-	case u.overwrites && len(s.Replay.Overwritten) == 0:
+	case u.overwrites && !isRecorded:
 		return inexact("it is not known what %s held before, so it may have a newer value", u.resource())
 	case u.Triggers || u.Rules || u.Cascades:
 		return inexact("a trigger, a rule or a foreign key of %s may store other values than it did", u.name)

@@ -23,9 +23,9 @@ func (e overwroteError) Error() string {
 func (e overwroteError) Unwrap() error { return errStale }
 
 // mustSpare reports whether a step must be observed. A write to a plain table changes only its own row, which its gateway has judged.
-// A promise's second pass is owed, so only its first can be stopped.
+// A promise's late writes are owed, so only its first pass can stop those.
 func (a *attempt) mustSpare(step int) bool {
-	isOwed := a.Replay != nil || a.Pass.Kind == wire.Pass_APPLY || a.Pass.Kind == wire.Pass_RELEASE
+	isOwed := a.Replay != nil || a.Pass.Kind == wire.Pass_APPLY && a.Steps[step].ReservesRow() || a.Pass.Kind == wire.Pass_RELEASE
 	return len(a.Steps[step].Spares) > 0 && !isOwed && (a.uses[step] == nil || !a.uses[step].Plain)
 }
 

@@ -20,8 +20,8 @@ var (
 )
 
 const (
-	// spareSlots are left to the commits over several databases, which a promise's own second pass may be.
-	spareSlots = 16
+	// SpareSlots are left to the commits over several databases, which a promise's own second pass may be.
+	SpareSlots = 16
 
 	// A program that has waited for patience gets a turn. It may be waiting for a call in doubt, so the turn is short, and seldom repeated.
 	patience, turnLasts, turnEvery = 2 * time.Second, 10 * time.Second, time.Minute
@@ -78,8 +78,15 @@ func (b *Books) isOthersTurn(ctx context.Context) (bool, error) {
 func (b *Books) Slots(ctx context.Context) (all, free int, _ error) {
 	var used int
 	err := b.pool.QueryRow(ctx, `SELECT current_setting('max_prepared_transactions')::int, count(*) FROM pg_prepared_xact()`).Scan(&all, &used)
-	return all, all - min(spareSlots, all/2) - used, err
+	return all, all - min(SpareSlots, all/2) - used, err
 }
+
+// OverfullSQL finds a row if other transactions have all the slots that promises may use. $1 and $2 name a promise's own.
+// Preparations that Admit has let through together can take more than that, so each looks again once it is prepared. Otherwise:
+//
+//	a burst of promises takes every slot, and calls     each apply needs one more, so none ever ends
+const OverfullSQL = `FROM (SELECT current_setting('max_prepared_transactions')::int) setting (slots)
+	WHERE (SELECT count(*) FROM pg_prepared_xact() WHERE gid NOT IN ($1, $2)) >= slots - least($3::int, slots / 2)`
 
 // Admit precedes a new promise.
 func (b *Books) Admit(ctx context.Context) error {
@@ -99,7 +106,7 @@ func (b *Books) Admit(ctx context.Context) error {
 }
 
 // deadlockedSQL lists the processes that have waited for the prepared transaction $1 for deadlock_timeout, if they, or any that
-// wait for them, have or want a lock on one of the tables $2 that is more than a reader's. Those that do so themselves go first.
+// wait for them, have or want a lock on one of the tables $2 that is more than a reader's. Those that do so themselves go first. NULL stands for all tables.
 const deadlockedSQL = `WITH RECURSIVE locks AS MATERIALIZED (SELECT * FROM pg_locks),
 	held AS (SELECT l.* FROM pg_prepared_xacts p JOIN locks own ON own.transactionid = p.transaction AND own.pid IS NULL
 		JOIN locks l ON l.virtualtransaction = own.virtualtransaction AND l.pid IS NULL WHERE gid = $1),
@@ -109,7 +116,7 @@ const deadlockedSQL = `WITH RECURSIVE locks AS MATERIALIZED (SELECT * FROM pg_lo
 		UNION SELECT first, w.pid FROM chains c JOIN locks w ON NOT w.granted AND c.pid = ANY (pg_blocking_pids(w.pid)))
 	SELECT first FROM chains JOIN locks USING (pid) WHERE mode <> 'AccessShareLock'
 		AND database = (SELECT oid FROM pg_database WHERE datname = current_database())
-		AND EXISTS (SELECT FROM unnest($2::text[]) name WHERE to_regclass(name) = relation OR to_regclass(name) IN (SELECT pg_partition_ancestors(relation)))
+		AND ($2::text[] IS NULL OR EXISTS (SELECT FROM unnest($2) name WHERE to_regclass(name) = relation OR to_regclass(name) IN (SELECT pg_partition_ancestors(relation))))
 	GROUP BY first ORDER BY bool_or(first = pid) DESC FETCH FIRST ROW WITH TIES`
 
 // BreakDeadlock follows a busy try at a promise's late writes to some tables. It cancels the statement of each program that is in their way, and waits

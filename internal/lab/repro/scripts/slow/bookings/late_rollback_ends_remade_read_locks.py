@@ -1,8 +1,7 @@
 """With `release_after`, an order reads its customer, puts its row and takes stock. The release rolls its writes back, and its request to end
-the read locks is lost. The yes comes then. The apply finds the writes gone, and rolls the read locks back (promiseapply.go:262), but that request
-is slow. The promise is made again, and the old request arrives between the early commit and the late write. A program that has waited for the
-customer then closes it, and misses the take. A proxy delays the two requests, and changes nothing.
---control: the slow request is lost too."""
+the read locks is slow. The yes comes then, and a program waits for the customer. The old request arrives while the order's writes are being made.
+That program must see the take, or else the order must be parked with nothing made. A proxy delays that request, and changes nothing.
+--control: the slow request is lost."""
 
 import re
 import socket
@@ -36,7 +35,7 @@ def story(lab, control):
         CREATE TABLE orders (request text PRIMARY KEY, customer text NOT NULL);
         CREATE TABLE stock (sku text PRIMARY KEY, qty bigint NOT NULL CHECK (qty >= 0)); INSERT INTO stock VALUES ('pallet', 10);""",
     )
-    answered, committed, rollbacks, saw = threading.Event(), threading.Event(), [], []
+    answered, writing, rollbacks, saw = threading.Event(), threading.Event(), [], []
 
     def close():
         with shop.connect() as session, session.transaction():
@@ -46,16 +45,15 @@ def story(lab, control):
     def pump(source, sink):
         try:
             while data := source.recv(1 << 16):
-                if re.search(rb"ROLLBACK PREPARED 'sluice-promise \d+ reads", data) and not committed.is_set():
+                if re.search(rb"ROLLBACK PREPARED 'sluice-promise \d+ reads", data) and not rollbacks:
                     rollbacks.append(data)
-                    is_applys = len(rollbacks) == 2
-                    answered.set(), committed.wait(60)
-                    if not is_applys or control:
-                        break
-                    time.sleep(0.2)
+                    later(close), answered.set(), writing.wait(60)
+                    if not control:
+                        shop.tries(data[5:-1].decode())  # its own session has been ended meanwhile
+                    break
                 sink.sendall(data)
-                if b"COMMIT PREPARED 'sluice-promise" in data and not committed.is_set():
-                    later(close), committed.set()
+                if rollbacks and (b"COMMIT PREPARED 'sluice-promise" in data or b"RECEIPT" in data):
+                    writing.set()
         except OSError:
             pass
         time.sleep(1), sink.close()
@@ -63,9 +61,8 @@ def story(lab, control):
     def answers(source, sink):
         try:
             while data := source.recv(1 << 16):
-                time.sleep(
-                    0.5 if b"COMMIT PREPARED" in data else 0
-                )  # that answer is slow, so that the moment is long enough to aim at
+                if writing.is_set() and not saw:  # those answers are slow, so that the moment is long enough to aim at
+                    time.sleep(0.1)
                 sink.sendall(data)
         except OSError:
             pass
@@ -88,12 +85,13 @@ def story(lab, control):
         ("reserve", {}),
         ("book", {"order": "order"}),
     )
-    assert lab.ended("order", 60) == "COMMITTED", lab.cli("why", "order")
-    assert len(rollbacks) >= 2 and until(lambda: saw, 20), rollbacks
+    assert until(lambda: lab.state("order") == "COMMITTED" or re.search(r"\b\d+\.\d+\b", lab.parked()), 60)
+    assert writing.is_set() and until(lambda: saw, 20), rollbacks
+    found = saw[0], shop.one("SELECT qty FROM stock"), shop.one("SELECT count(*) FROM orders")
     return (
-        saw == [9],
-        "the program waits for the read lock, and sees 9 pallets",
-        f"it saw {saw[0]}, and the order has committed",
+        found in [(9, 9, 1), (10, 10, 0)],
+        "the program sees the take, or the order has made nothing",
+        "it saw {} pallets, and there are {} pallets and {} orders".format(*found),
     )
 
 

@@ -1,0 +1,60 @@
+# How a promise ends
+
+## The problem
+
+Models that tested 0.5.0 from outside found 41 bugs around [prepared promises](prepared-promises.md), and most needed no fault. A workflow committed on "ordered 500, charged 0". A replay made a charge, stopped, and told the operator to make it again.
+A design mapped each to one of eight rules. This page has the five that say how a promise ends. Rules B and C say what it locks.
+
+## Which half goes first
+
+The design was made without [late writes first](late-writes-first.md), which had been built meanwhile. It weighed three options, each with a trial patch or a count, and advised the first.
+
+| option | an order that also updates its customer, 60 on one popular row | `shared-orders.toml` | what else |
+| --- | --- | --- | --- |
+| early first, and nothing late if only the writes can lock what was read | 35.5 s late | 1.5 a second | The least to prove: one order, and no look at parents |
+| never mix early and late writes | one call at a time for every order | | Its fallback |
+| late first for all | 0.8 s late | | The trial waited for its own promise, showed a half to a snapshot, and lost an order to a dump |
+| **early first, and late first where only the writes can lock what was read** | **0.5 s late** | **100 a second** | Kept |
+
+To delete the second order would have been simpler to prove, and sixty times slower for a common kind of order. The design's three hazards of it each have a fix and a test by now: the look at parents, its markers, and two entries in the tail.
+And rule 2 serves both orders with no case of its own. So it stays. It waits for level 7, since replicas of 0.5.0 give a promise one apply.
+To make nothing late at level 6 would be safe, but would cut such a shop to 1.5 a second in the middle of its upgrade. So level 6 keeps its own rule, with its bug.
+
+It costs two things that early first would not have. A command that locks `sluice_verdicts` behind such a promise is cancelled. And a replay can make all of a promise in its first apply, while the second still lists the early writes until the replay reaches it.
+
+## The rules
+
+**1. A reader looks for markers last, in its own transaction.**
+
+| option | verdict |
+| --- | --- |
+| every marker stops every reader | The design's first trial. A workflow on a note waited 9.6 s behind another's blocked take |
+| each marker lists all the tables that its transaction wrote | Its second: 0.1 s. But a plain put to `orders` would stop the readers of all other orders, whom the log's locks already keep from that row |
+| **it lists them only if its writes have run code** | Chosen. Snapshots and SQL heed every marker |
+| cut each batch between readers and early commits | Two relays could cut at different places. A batch that has both looks once more after its commits instead |
+| look before every transaction too | A round trip for each batch of any cluster that has a deciding tool. A lane looks first only for a report, or while it has lately seen a marker |
+
+**2. A promise whose prepared writes are gone is an ordinary intent.** Preparing it again needed a stage, a name that was used twice, a second look at parents, and a path of its own in a replay. Three bugs came from those.
+The lane now makes the steps, with the receipt, whose key keeps a paused relay out. The stage `REMAKING` stays only for relays of 0.5.0, and a new relay takes it for a plain preparation.
+
+The design had a replay roll back even a prepared transaction that the database still has. That gives up exact writes, with their serial ids, for `--inexact`. So a replay commits those, and if the late writes then fail, the reason lists only them.
+
+**3. A preparation or a takeover ends with one ordinary commit.** A PREPARE that somebody else has sent proves nothing of standbys, floors or slots. To rank promises by the time of their PREPARE would waste fewer near the limit, but that time is taken before others can see the transaction.
+
+**D. Ending needs only a name.** It needs no tool, no table and only membership in the owner's role. The design would also refuse a file that drops an open promise's tool. That is needless once the apply does not use it.
+
+**E. Receipts say what is missing.** The design has `done` commit what is still prepared. But in a stopped lane nobody knows what the operator was shown, and one who has made all the writes would get them twice.
+So `done` is refused while writes are prepared, and the reason names the statement to run. An apply that is parked has mostly committed or rolled back its own by then.
+
+`release_after` stays a timer that asks the log whose calls are out, and then does what `sluice release` does.
+
+## What it costs
+
+On PostgreSQL 18 and four shared cores, with calls of 0.5 s:
+
+| | before | after |
+| --- | --- | --- |
+| 400 ordinary orders on one row, 33 a second, beside 400 workflows on notes | done 0.7 s after the last began | 0.7 s |
+| a workflow on a note, while an order's take is blocked for 8 s | 0.1 s | 0.1 s |
+
+A prepared promise makes one more commit and one more look in each database. While a late write is blocked or parked, SQL and the users of that promise's tables wait, and so do new promises with SQL.
