@@ -145,7 +145,7 @@ func (w *world) stepDatabase(verb string, a arguments) bool {
 			verdicts = verdicts[:w.number(only)]
 		}
 		w.reportVerdicts(lane, gateway, &wire.Verdicts{Verdicts: verdicts[min(len(verdicts), int(w.number(a.named["skip"]))):], BusyUs: w.duration(cmp.Or(a.named["busy"], "0s")).Microseconds(),
-			LeastUs: w.duration(cmp.Or(a.named["least"], "0s")).Microseconds()})
+			LeastUs: w.duration(cmp.Or(a.named["least"], "0s")).Microseconds(), Trouble: a.named["hint"]})
 	case "forget-verdicts": // after which the database takes each of those intents for accepted
 		for _, v := range w.db.verdicts {
 			*v = wire.Verdict{Kind: wire.Verdict_ACCEPTED, Number: v.Number}

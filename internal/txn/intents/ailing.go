@@ -18,6 +18,7 @@ const (
 )
 
 // isAiling reports whether a lane's database has failed to answer that lane, a probe or another lane, and has not answered since.
+// Trouble will not do for that, since a report that has verdicts may also say why they were slow.
 func (in *Table) isAiling(l *lane) bool {
 	for other := range in.lanes.All() {
 		if other.awaited(l.Service) != nil {
@@ -30,7 +31,7 @@ func (in *Table) isAiling(l *lane) bool {
 	} else if l.ProbedUs == 0 {
 		return false
 	}
-	return l.Trouble != "" || in.log.ClockUs-owedSinceUs > ailingAfterUs
+	return l.FailingUs != 0 || in.log.ClockUs-owedSinceUs > ailingAfterUs
 }
 
 // wouldSpread reports whether an intent with these databases would make one more of them wait for an ailing lane.
