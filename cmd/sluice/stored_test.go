@@ -39,9 +39,14 @@ func TestWhatEarlierReleasesStoredOpensWhole(t *testing.T) {
 		for _, isKilledAtEachFinish := range []bool{false, true} {
 			t.Run(fmt.Sprint(path, isKilledAtEachFinish), func(t *testing.T) {
 				s := newStore(t, path[0] > 2)
+				var dump []byte
 				for i, level := range path {
 					s.keepsStrings = level >= 4
 					s.openAsAdvised(servers[level])
+					if level == 6 { // whose upgrade waits for all that a file must say
+						s.mendConfiguration(path[0] < 4)
+						dump = s.db.Dump(t)
+					}
 					if s.finish(); i > 0 && isKilledAtEachFinish {
 						continue
 					}
@@ -53,12 +58,6 @@ func TestWhatEarlierReleasesStoredOpensWhole(t *testing.T) {
 					}
 				}
 				s.openAsAdvised(testbuild.Sluice(t))
-				if path[0] == 2 {
-					_, err := sluice(t.Context(), "upgrade", "finish")
-					s.wantIn(fmt.Sprint(err), "tools.send: must say")
-				}
-				s.mendConfiguration(path[0] < 4)
-				dump := s.db.Dump(t)
 				if s.finish(); isKilledAtEachFinish {
 					s.openAsAdvised(testbuild.Sluice(t))
 				}
@@ -98,11 +97,19 @@ func stated(text string) string {
 	return strings.ReplaceAll(text, `tier = "irreversible"`, "tier = 'irreversible'\nnever_refuses = true\nresources = []\nschema.additionalProperties = true")
 }
 
+func emptyStore(t *testing.T) *store {
+	return &store{deployment: &deployment{t: t, dir: t.TempDir()}, db: pgtest.Start(t)}
+}
+
 func newStore(t *testing.T, isStated bool) *store {
-	s := &store{deployment: &deployment{t: t, dir: t.TempDir()}, db: pgtest.Start(t)}
+	s := emptyStore(t)
 	s.db.Run(t, "CREATE TABLE orders (id text); CREATE TABLE archive (id text, document jsonb)")
 	var keys sync.Map
-	desk := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	text := s.read("testdata/stored.toml")
+	if isStated {
+		text = stated(text)
+	}
+	s.prepare(text, func(w http.ResponseWriter, r *http.Request) {
 		key, isRefused := r.Header.Get("Idempotency-Key"), strings.HasPrefix(r.URL.Path, "/refused")
 		if first, _ := keys.LoadOrStore(r.URL.Path, key); first != key && !isRefused {
 			t.Errorf("%s was sent with the keys %s and %s", r.URL.Path, first, key)
@@ -116,7 +123,15 @@ func newStore(t *testing.T, isStated bool) *store {
 			w.WriteHeader(http.StatusServiceUnavailable)
 		}
 		fmt.Fprint(w, "{}")
-	}))
+	})
+	return s
+}
+
+func (s *store) file() string { return filepath.Join(s.dir, "sluice.toml") }
+
+// prepare starts the desk, and sets up the node with a configuration.
+func (s *store) prepare(text string, serve http.HandlerFunc) {
+	t, desk := s.t, httptest.NewServer(serve)
 	t.Cleanup(desk.Close)
 	t.Setenv("DESK", desk.URL)
 	t.Setenv("DATABASE", s.db.URL)
@@ -127,14 +142,9 @@ func newStore(t *testing.T, isStated bool) *store {
 	s.replicas, s.gateways = []string{s.freeAddr()}, []string{s.freeAddr()}
 	t.Setenv("SLUICE_GATEWAY", s.gateways[0])
 	t.Setenv("SLUICE_CLUSTER", "test")
-	text, file := s.read("testdata/stored.toml"), filepath.Join(s.dir, "sluice.toml")
-	if isStated {
-		text = stated(text)
-	}
-	s.must(os.WriteFile(file, []byte(text), 0o644))
+	s.must(os.WriteFile(s.file(), []byte(text), 0o644))
 	s.node = s.group.Add("node", cluster.Replica, "serve", "--cluster", "test", "--replicas", "1="+s.replicas[0], "--id", "1",
-		"--data", s.data(0), "--config", file, "--listen", s.gateways[0], "--found")
-	return s
+		"--data", s.data(0), "--config", s.file(), "--listen", s.gateways[0], "--found")
 }
 
 func kill(p *cluster.Process) {
@@ -225,16 +235,25 @@ func (s *store) startWorker(name, binary string) *cluster.Process {
 }
 
 func (s *store) post(method, workflow, members string) gjson.Result {
+	answer, err := s.tryPost(method, workflow, members)
+	s.must(err)
+	return answer
+}
+
+func (s *store) tryPost(method, workflow, members string) (gjson.Result, error) {
 	body := strings.TrimSuffix(fmt.Sprintf(`{"workflow":%q,%s`, workflow, members), ",") + "}"
 	request, err := http.NewRequest(http.MethodPost, "http://"+s.gateways[0]+"/v1/"+method, strings.NewReader(body))
-	s.must(err)
+	if err != nil {
+		return gjson.Result{}, err
+	}
 	request.Header.Set("Sluice-Cluster", "test")
 	response, err := http.DefaultClient.Do(request)
-	s.must(err)
+	if err != nil {
+		return gjson.Result{}, err
+	}
 	defer response.Body.Close()
 	answer, err := io.ReadAll(response.Body)
-	s.must(err)
-	return gjson.ParseBytes(answer)
+	return gjson.ParseBytes(answer), err
 }
 
 // commit makes calls, each a tool's name and its arguments, and returns the last answer. The workflow's result is its id.
@@ -305,7 +324,7 @@ func (s *store) findWork(workerBinary string) {
 	s.wantIn(s.db.Text(s.t, "SELECT count(*), count(DISTINCT id) FROM orders"), fmt.Sprintf("%d,%[1]d", len(s.names)+1))
 }
 
-// mendConfiguration applies a file with all that this release asks for.
+// mendConfiguration applies a file with all that 0.5.0 asks for.
 // A file from before 0.3.0 stores no string as JSON any more, and keeps one once it has been applied again.
 func (s *store) mendConfiguration(readsStringsAsJSON bool) {
 	file := filepath.Join(s.dir, "stated.toml")

@@ -8,6 +8,6 @@ An operator restarts each node and runs the SQL that `tools check` prints, as th
 
 **Fix.** The triggers are named `sluice_room_keep_...`, which 0.3.0 takes for its own. It does not take them for a column's room, since their code names no table of pins.
 
-**Test.** `admitted/guard-stops-a-gateway-that-is-put-back.py`, which now puts back a gateway of 0.4.0.
+**Test.** `admitted/guard-stops-a-gateway-that-is-put-back.py`, which now puts back a gateway of the last release.
 
 **Cost.** None.

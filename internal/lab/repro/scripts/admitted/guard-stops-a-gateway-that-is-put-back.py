@@ -1,4 +1,4 @@
-"""An operator follows the changelog from 0.4.0: restart the replicas, and run the SQL that the new
+"""An operator follows the changelog from 0.5.0: restart the replicas, and run the SQL that the new
 `sluice tools check` prints. Until `upgrade finish`, any node can be put back. A gateway
 of the last release must not take the new guard's triggers for the user's, or it refuses every workflow
 that writes a row and books.

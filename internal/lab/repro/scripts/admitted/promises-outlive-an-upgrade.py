@@ -1,7 +1,9 @@
-"""An operator follows the changelog from 0.4.0 while a promise of that release is open. It holds units, has read in two databases,
-has pinned a parent, and has read back a row whose default will differ. It must finish, late promises must go on beside the old guard,
-and the SQL of the new `sluice tools check` must leave nothing of that guard.
+"""An operator follows the changelog from 0.4.0, by way of 0.5.0, while a promise of 0.4.0 is open.
+It holds units, has read in two databases, has pinned a parent, and has read back a row whose default will differ.
+It must finish, others must go on beside the old guard, and the SQL of the new `sluice tools check` must leave nothing of that guard.
 --control: the promise ends before the upgrade."""
+
+import time
 
 import _lab
 import _shop
@@ -25,7 +27,8 @@ LEFT = """SELECT (SELECT count(*) FROM pg_trigger WHERE tgname ~ '^sluice_room_(
 
 
 def story(lab):
-    new, old, web = lab.binary, build_old(lab.dir / "old"), _shop.Services()
+    new, old, last = lab.binary, build_old(lab.dir / "old", "0.4.0"), build_old(lab.dir / "last")
+    web = _shop.Services()
     a, b = (
         _lab.Postgres(lab, SHOP),
         _lab.Postgres(
@@ -57,17 +60,23 @@ def story(lab):
     assert _lab.until(lambda: web.slow or a.sql("TABLE orders"), 30)
     a.sql("UPDATE edition SET n = 2")
 
-    for i, replica in enumerate(cluster.replicas):
-        replica.stop()
-        lab.spawn(f"upgraded{i}", new, *replica.args[1:])
-        assert _lab.until(lambda i=i: lab.cli("replica", cluster.peers[i], patience=5)[0], 30)
-    lab.binary = new
-    gateway = cluster.gateway()
-    first.process.stop()
+    def restart_with(binary, gateway):
+        for i, replica in enumerate(cluster.replicas):
+            replica.stop()
+            cluster.replicas[i] = lab.spawn(f"upgraded{i}", binary, *replica.args[1:])
+            assert _lab.until(lambda i=i: lab.cli("replica", cluster.peers[i], patience=5)[0], 30)
+        lab.binary = binary
+        successor = cluster.gateway()
+        gateway.process.stop()
+        return successor
+
+    gateway = restart_with(last, first)
+    assert _lab.until(lambda: gateway.cli("upgrade", "finish")[0], 40, 1), gateway.cli("upgrade", "finish")
+    time.sleep(30)  # as the manual says
+    gateway = restart_with(new, gateway)
     web.slow = False
     _lab.until(lambda: a.sql("TABLE orders"), 70)
     got = {"the open one": a.sql("TABLE orders"), "a late one": _lab.attempt(gateway.client(), "late", late("late"))}
-    got["an early one waits"] = "upgrade finish" in _lab.attempt(gateway.client(), "early", whole("early"), 2)
 
     lab.configure(CONFIG + web.config, a=a, b=b)
     assert _lab.until(lambda: gateway.cli("upgrade", "finish")[0], 40, 1), gateway.cli("upgrade", "finish")
@@ -83,7 +92,6 @@ def story(lab):
     want = {
         "the open one": [("open", "ann", 1)],
         "a late one": "committed",
-        "an early one waits": True,
         "afterwards": ["committed"] * 2,
     }
     want |= {"stock": [(6, 0)], "left of the old guard": 0, "parked": []}

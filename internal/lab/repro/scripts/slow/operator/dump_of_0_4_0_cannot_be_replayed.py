@@ -5,6 +5,7 @@ The replay asks for the new guard. That SQL waits for the dump's open promise, w
 """
 
 import threading
+import time
 
 from _lab import Cluster, Postgres, Stub, later, main, old_release, say, until
 from _shop import SCHEMA, books, config, order
@@ -13,7 +14,7 @@ from launch import SLUICE as NEW
 
 
 def story():
-    old = old_release()
+    old, last = old_release("0.4.0"), old_release("0.5.0")
     pg, stub = Postgres(), Stub()
     pg.create("shop", SCHEMA % "")
     cfg = config(pg, stub, accounts='held.cents = "held"').replace(
@@ -37,6 +38,11 @@ def story():
     assert first()
 
     for n in c.nodes:  # the changelog's steps
+        n.restart(last)
+    pg.install(cfg, last)
+    say(c.cli("upgrade", "finish", binary=last).text)
+    time.sleep(30)
+    for n in c.nodes:
         n.restart(NEW)
     pg.install(cfg)
     say(c.cli("upgrade", "finish").text, confirmed := books(pg))
@@ -64,4 +70,4 @@ def story():
     )
 
 
-main(story, 900)  # it builds 0.4.0
+main(story, 900)  # it builds 0.4.0 and 0.5.0
