@@ -85,7 +85,6 @@ Each bug has a test that is expected to fail while the bug is on this page. To c
 
 ## Leftover promises
 
-- [dump-of-0-4-0-cannot-be-replayed](bugs/dump-of-0-4-0-cannot-be-replayed.md): a dump of 0.4.0 with an open booking cannot be replayed
 - [drain-never-ends-in-a-restored-dump](bugs/drain-never-ends-in-a-restored-dump.md): the documented migration hangs on a restored dump
 - [stopped-dev-leaves-locks-that-nothing-names](bugs/stopped-dev-leaves-locks-that-nothing-names.md): Ctrl-C of `sluice dev --config` strands a booking's locks
 

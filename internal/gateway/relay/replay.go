@@ -244,6 +244,8 @@ func (r replayer) replayOne(ctx context.Context, next *wire.ReplayReply) (_ *wir
 	case v.Kind == wire.Verdict_ACCEPTED:
 		step.Step = wire.Replay_REPLAYED
 	case intent.Revoked && (!mayFail || step.Step != wire.Replay_KEPT || next.Intent.GetSurplus()):
+	case mayFail && v.Readiness == wire.Readiness_NEEDED && !next.PromiseIsOpen: // the guard's new SQL may be waiting for a promise that a later entry ends
+		step.Step = wire.Replay_REPLAYED
 	case v.Kind == wire.Verdict_BUSY && v.Readiness != wire.Readiness_NEEDED, v.Kind == wire.Verdict_REVOKED && !intent.Revoked, v.Retryable:
 		step.Step, step.Reason = wire.Replay_AGAIN, v.Reason
 		r.rollBackEnded(ctx, r.service)
