@@ -93,10 +93,16 @@ func run(ctx context.Context, o options, out io.Writer) (err error) {
 		group.Go(func() error { return b.recordAndCompare(ctx, s, o.work, t) })
 	}
 	if o.logs != "" {
-		group.Go(func() error {
-			_, err := b.compareAll(ctx, "given", o.logs, t)
-			return err
-		})
+		logs, err := distinctLogs(o.logs)
+		if err != nil {
+			return errors.Join(err, group.Wait())
+		}
+		for _, log := range logs {
+			group.Go(func() error {
+				_, err := b.compareAll(ctx, "given", []string{log}, t)
+				return err
+			})
+		}
 	}
 	if err := group.Wait(); err != nil {
 		return err
@@ -121,18 +127,18 @@ func (b builds) recordAndCompare(ctx context.Context, s source, work string, t *
 	if _, err := output(record); err != nil {
 		return err
 	}
-	if agree, err := b.compareAll(ctx, s.build, dir, t); err != nil || !agree {
+	logs, err := distinctLogs(dir)
+	if err != nil {
+		return err
+	}
+	if agree, err := b.compareAll(ctx, s.build, logs, t); err != nil || !agree {
 		return err
 	}
 	return os.RemoveAll(dir)
 }
 
-// compareAll stops at a directory's first log that differs.
-func (b builds) compareAll(ctx context.Context, origin, dir string, t *tally) (agree bool, err error) {
-	logs, err := distinctLogs(dir)
-	if err != nil {
-		return false, err
-	}
+// compareAll stops at the first log that differs.
+func (b builds) compareAll(ctx context.Context, origin string, logs []string, t *tally) (agree bool, err error) {
 	for _, log := range logs {
 		entries, difference, err := b.compare(ctx, log)
 		if err != nil {
