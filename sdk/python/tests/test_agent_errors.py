@@ -1,15 +1,19 @@
 """An agent does not finish past a changing tool that has raised, although a hook has shown its model the error."""
 
+import contextlib
+
 import pytest
 from langchain.agents.middleware import ToolRetryMiddleware
 from pydantic_ai.capabilities import AbstractCapability
-from test_agent_contract import adapter, create_agent, play, provider  # noqa: F401
+from test_agent_contract import OpenAIAgents, adapter, create_agent, play, provider  # noqa: F401
 from test_agent_functions import app  # noqa: F401
 
 import sluice
 from sluice import openai_agents
 
 # ruff: noqa: F811
+
+HULL = [("truck", {"to": "Hull"})]
 
 
 class ShowErrors(AbstractCapability):
@@ -58,3 +62,24 @@ def test_a_refusal_stays_an_answer(lenient, play, order):
     workflow = lenient(truck_that_raises_once(sluice.Refused("no route")))
     play(workflow, [("charge", order.text()), ("truck", {"to": "Hull"})], "Sorry.")
     assert order.settled() == (10, ["charge()"])
+
+
+@pytest.mark.parametrize(
+    ("error", "then", "commits"),
+    [
+        (RuntimeError("no route"), [], False),
+        (RuntimeError("no route"), [HULL], True),
+        (sluice.Refused("full"), [], True),
+    ],
+    ids=["raises", "later succeeds", "refuses"],
+)
+def test_the_agents_sdks_own_tool_counts_too(client, provider, play, order, error, then, commits):
+    once = truck_that_raises_once(error)
+
+    def truck(to: str) -> None:
+        once(None, to)
+
+    workflow = OpenAIAgents(client, provider).workflow(plain=[truck])
+    with contextlib.nullcontext() if commits else pytest.raises(sluice.SluiceError, match="call of truck raised"):
+        play(workflow, [("charge", order.text())], [("truck", {"misnamed": 1})], HULL, *then, "Done.")
+    assert order.settled() == (10, ["charge()"] if commits else ["charge()", "refund()"])

@@ -266,16 +266,45 @@ def test_each_kind_of_structured_answer_commits(app, add, schema):
     assert count_of(app, add) == 1
 
 
-def test_a_node_that_runs_calls_by_their_arguments_makes_a_repeat_once(app, add):
-    (add_tool,) = tools(add)
+def by_hand(add, change):
+    """Returns a node that makes a model's calls with no id."""
+    (made,) = tools(add)
 
-    def by_hand(state):
-        calls = state["messages"][-1].tool_calls
-        return {"messages": [ToolMessage(add_tool.invoke(call["args"]), tool_call_id=call["id"]) for call in calls]}
+    def answer(call):
+        return ToolMessage(made.invoke(change(call["args"])), tool_call_id=call["id"])
 
-    graph = StateGraph(MessagesState).add_node("model", asking(ADD, ADD, "Done.")).add_node("tools", by_hand)
-    play(app, looping(graph).compile())
-    assert count_of(app, add) == 1
+    return lambda state: {"messages": list(map(answer, state["messages"][-1].tool_calls))}
+
+
+CHANGES = {
+    "as they are": dict,
+    "with one more": lambda asked: {**asked, "customer": "ada"},
+    "with another value": lambda asked: {"amount": str(asked["amount"])},
+}
+
+
+@pytest.mark.parametrize("change", CHANGES)
+@pytest.mark.parametrize(("script", "count"), [([ADD, ADD], 1), ([ADD + ADD_MORE], 3)], ids=["a repeat", "two calls"])
+def test_a_node_that_runs_calls_by_their_arguments_makes_each_once(app, add, change, script, count):
+    graph = StateGraph(MessagesState).add_node("model", asking(*script, "Done."))
+    play(app, looping(graph.add_node("tools", by_hand(add, CHANGES[change]))).compile())
+    assert count_of(app, add) == count
+
+
+@pytest.mark.parametrize("change", CHANGES)
+def test_a_bare_finish_does_not_commit_a_loop_whose_node_runs_its_calls(app, add, change):
+    with pytest.raises(sluice.SluiceError, match="has called add, and has not answered"):
+        play(app, sequence(asking(ADD), by_hand(add, CHANGES[change]), lambda _: middleware.finish()))
+    assert count_of(app, add) == 0
+
+
+def test_another_graphs_node_of_the_same_name_does_not_answer_for_a_loop(app, add):
+    graph = StateGraph(MessagesState).add_node("model", asking(ADD)).add_node("tools", ToolNode(tools(add)))
+    graph.add_node("writer", create_agent(chat_model(["Dear Ada"]))).add_node("done", lambda _: middleware.finish())
+    graph.add_edge(START, "model").add_edge("model", "tools").add_edge("tools", "writer").add_edge("writer", "done")
+    with pytest.raises(sluice.SluiceError, match="has called add, and has not answered"):
+        play(app, graph.compile())
+    assert count_of(app, add) == 0
 
 
 def test_nodes_side_by_side_each_have_a_tx(app, add):

@@ -79,6 +79,8 @@ test("mistakes are the caller's", async (t) => {
   assert.throws(() => app.workflow(unique(), Load, () => {}, { tries: 0 }), /tries must be/);
   assert.throws(() => app.workflow(unique(), Load, () => {}, { branches: 129 }), /branches must be/);
   await assert.rejects(ship.start({ ref: 7 as never }), /expected string/);
+  await assert.rejects(ship.start({ ref: "1" }, { delay: 86_400_000 } as never), /delay: the options of a schedule are/);
+  await assert.rejects(app.run((tx) => ship.submit(tx, { ref: "1" }, { after: "SIGNAL", timeoutMs: null } as never)), /null is not a time/);
   await assert.rejects(ship.start(hazardous), /hazardous: its schema does not know/);
   await assert.rejects(app.run((tx) => ship.submit(tx, hazardous)), /hazardous: its schema does not know/);
   await assert.rejects((await ship.start({ ref: "1" })).result(), (error) => error instanceof FailedError && /not today/.test(error.message));

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"mime"
 	"net/http"
 	"regexp"
 	"slices"
@@ -16,6 +17,7 @@ import (
 
 	"github.com/go-json-experiment/json/jsontext"
 	"github.com/tidwall/gjson"
+	"golang.org/x/text/encoding/htmlindex"
 
 	"sluice/internal/catalog"
 	"sluice/internal/catalog/template"
@@ -26,6 +28,23 @@ var null = []byte("null")
 
 // byteOrderMark is put before JSON by some servers, and is no part of it.
 var byteOrderMark = []byte("\ufeff")
+
+// inUTF8 decodes a body that is not UTF-8 by the charset that it states. It leaves one that this would damage, which is then no result.
+func inUTF8(r response) []byte {
+	if utf8.Valid(r.body) {
+		return r.body
+	}
+	_, parameters, _ := mime.ParseMediaType(r.contentType)
+	charset, err := htmlindex.Get(parameters["charset"])
+	if err != nil {
+		return r.body
+	}
+	decoded, err := charset.NewDecoder().Bytes(r.body)
+	if err != nil || bytes.ContainsRune(decoded, utf8.RuneError) {
+		return r.body
+	}
+	return decoded
+}
 
 // classify reads a request's fate from the signs that its answer shows.
 func (d *Driver) classify(evidence *catalog.Evidence, r response) driver.Answer {

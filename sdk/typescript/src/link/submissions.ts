@@ -65,12 +65,13 @@ export interface Status {
 }
 
 /** The request has no id unless the schedule does. */
-export function submitRequest(name: string, input: unknown, { id, delayMs, at, key = "", priority, after, timeoutMs }: Schedule = {}): pb.SubmitRequest {
+export function submitRequest(name: string, input: unknown, { id, delayMs, at, key = "", priority, after, timeoutMs, ...unknown }: Schedule = {}): pb.SubmitRequest {
+  if (Object.keys(unknown).length > 0) throw new TypeError(`${name}: ${Object.keys(unknown).join(", ")}: the options of a schedule are id, delayMs, at, key, priority, after, timeoutMs`);
   if (typeof key !== "string") throw new SluiceError("INVALID", `key must be a string, and not ${String(key)}`);
   if (!priorities.has(priority)) throw new SluiceError("INVALID", `priority must be "high", "normal" or "low", and not ${String(priority)}`);
   const inputJson = input === undefined ? "" : encodeMarked(input, `the input of ${name}`);
   const request = create(pb.SubmitRequestSchema, { workflow: wellFormed(id ?? ""), name, inputJson, delayMs: milliseconds(delayMs), atMs: milliseconds(at), key, priority: priorities.get(priority) });
-  if (timeoutMs !== undefined) request.timeoutMs = milliseconds(Math.max(timeoutMs, 1)); // 0 would be no limit
+  if (timeoutMs !== undefined) request.timeoutMs = BigInt(Math.max(Number(milliseconds(timeoutMs)), 1)); // 0 would be no limit
   if (after === SIGNAL || after === EFFECTS) {
     request.after = pb.After[after];
   } else if (Array.isArray(after)) {
@@ -87,12 +88,14 @@ function wellFormed(id: string): string {
 }
 
 function milliseconds(time: Date | number = 0): bigint {
-  if (!(Math.abs(Number(time)) <= Number.MAX_SAFE_INTEGER)) throw new SluiceError("INVALID", `${String(time)} is not a time in milliseconds`);
+  const isTime = typeof time === "number" || time instanceof Date; // Number(null) is 0
+  if (!(isTime && Math.abs(Number(time)) <= Number.MAX_SAFE_INTEGER)) throw new SluiceError("INVALID", `${String(time)} is not a time in milliseconds`);
   return BigInt(Math.ceil(Number(time)));
 }
 
 export async function submit(link: Link, name: string, input: unknown, options: SubmitOptions = {}): Promise<string> {
-  const value = submitRequest(name, input, options);
+  const { firstTried: _firstTried, signal: _signal, ...schedule } = options;
+  const value = submitRequest(name, input, schedule);
   value.workflow ||= wellFormed(`${name}/${randomUUID()}`);
   value.firstTriedMs = milliseconds(options.firstTried);
   await link.ask("Submit", () => ({ case: "submit", value }), options.signal);

@@ -60,6 +60,15 @@ class Turn:
         """Whether the framework has acted on it."""
         return not self.discardable or any(call.state is not State.ASKED for call in self.calls)
 
+    @property
+    def nodes(self) -> list[object]:
+        """Tells its node from any other graph's node of that name. It is the same in each execution."""
+        return [self.where[0], *(str(execution).partition(":")[0] for execution in self.where[1:])]
+
+    def is_on_path_to(self, here: Where) -> bool:
+        """Reports whether some code is in its graph, in one within that, or in one around it."""
+        return all(own == other for own, other in zip(self.where[:-1], here[:-1], strict=False))
+
     def knows(self, other: "Turn") -> bool:
         return other is self or other in self.earlier
 
@@ -153,6 +162,9 @@ class OpenCalls:
 
     def __init__(self) -> None:
         self._calls: list[Call] = []
+
+    def __contains__(self, call: Call) -> bool:
+        return call in self._calls
 
     def add(self, turn: Turn) -> None:
         ids = {call.id for call in turn.calls}

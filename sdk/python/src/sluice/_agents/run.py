@@ -348,7 +348,7 @@ class AgentRun:
         async with self._alone(style):
             if use.call.id != BY_CODE and (earlier := self.earlier_answer(use, arguments, repeat)):
                 return earlier[0]
-            with self._noting_errors(work, arguments):
+            with self.noting_errors(work.name, arguments, lambda _: work.may_change):
                 value, effects = await self.function(style, work)
             if isinstance(value, Placeholder):
                 self.loan.run.explained.append(value)
@@ -363,17 +363,17 @@ class AgentRun:
             return result
 
     @contextmanager
-    def _noting_errors(self, work: Work, arguments: Arguments) -> Iterator[None]:
+    def noting_errors(self, tool: str, arguments: Arguments, counts: Callable[[BaseException], bool]) -> Iterator[None]:
         """A hook shows a booking's error to the model, which apologises. The charge before it must not commit."""
         try:
             yield
         except BaseException as error:
             is_answer = isinstance(error, (Refused, RefusedError, BadKey, *self.deliberate))
-            if work.may_change and (error.raised if isinstance(error, CallError) else not is_answer):
-                self.raised.append(Raised(work.name, arguments, error))
+            if counts(error) and (error.raised if isinstance(error, CallError) else not is_answer):
+                self.raised.append(Raised(tool, arguments, error))
             raise
         self.raised[:] = [
-            call for call in self.raised if call.tool != work.name or not call.arguments.surely_same(arguments)
+            call for call in self.raised if call.tool != tool or not call.arguments.surely_same(arguments)
         ]
 
     @asynccontextmanager

@@ -8,10 +8,11 @@ from typing import Any
 import agents
 
 from ..._values.json import decode_floats, same_value
-from ..._wire.style import AWAITING
+from ..._wire.style import AWAITING, Style
 from ..calls import Call, Prompt, State, Turn
 from ..changes import Arguments
 from ..endings import CUT_CALLS, member_of
+from ..functions import Work
 from ..loan import Loan
 from ..run import AgentRun, NothingChanged, Use, describe, place, placed, tell_refusal
 from .items import CALL_TYPES, calls_in, is_cut_or_empty, prompt_of
@@ -37,6 +38,7 @@ class RunnerRun(AgentRun):
         self._heard: list[tuple[Any, Turn]] = []  # each response, with its turn
         self._handoffs: set[str] = set()  # the names of their tools
         self._nested: dict[Call, RunnerRun] = {}  # that have not finished. One that is interrupted goes on later
+        self._made: set[Call] = set()  # by Sluice's tools, which know whether their errors matter
         watch_native_tools(current)
         _watch_guardrails()
 
@@ -90,6 +92,20 @@ class RunnerRun(AgentRun):
                 call.end(State.FAILED)
         return self.open_calls.why_left_open(turn)
 
+    async def make(self, style: Style, use: Use, work: Work) -> Any:
+        self._made.add(use.call)
+        return await super().make(style, use, work)
+
+    async def call_function(self, use: Use, invoke: Callable[[], Awaitable[Any]]) -> Any:
+        """A tool that is not Sluice's may change anything, and by default the SDK shows its error to the model."""
+
+        def counts(error: BaseException) -> bool:
+            is_models_mistake = isinstance(error, agents.ModelBehaviorError | NothingChanged)
+            return use.call not in self._made and not is_models_mistake
+
+        with self.noting_errors(use.call.tool, Arguments(describe(use.given), None), counts):
+            return await invoke()
+
     async def delegate(self, use: Use, invoke: Callable[[], Awaitable[Any]]) -> Any:
         """Runs an agent that is a tool. It outlives the call if it is interrupted, so it shares this run's loan."""
         arguments = Arguments(describe(use.given), None)
@@ -142,7 +158,7 @@ def _watch(tool: agents.FunctionTool) -> None:
                 raise NothingChanged(tell_refusal(use.call, f"The arguments are not JSON ({use.given})"))
             if tool._is_agent_tool:
                 return await run.delegate(use, lambda: invoke(context, arguments))
-            return await invoke(context, arguments)
+            return await run.call_function(use, lambda: invoke(context, arguments))
 
         try:
             return await run.use(AWAITING, use, execute)
