@@ -26,12 +26,6 @@ Each bug has a test that is expected to fail while the bug is on this page. To c
 - [floats-mark-reaches-a-customer](bugs/floats-mark-reaches-a-customer.md): a mail says "19.99e0"
 - [tiny-decimals-and-thresholds](bugs/tiny-decimals-and-thresholds.md): a small decimal is sent with an exponent
 
-## Agents
-
-- [graph-node-adds-an-argument](bugs/graph-node-adds-an-argument.md): a LangGraph deposit is doubled
-- [writer-answers-for-a-cut-loop](bugs/writer-answers-for-a-cut-loop.md): half of a cut-off loop commits
-- [agent-commits-half](bugs/agent-commits-half.md): an agent commits half after its framework's own tool has raised
-
 ## Unlocked reads
 
 - [absent-get-misses-a-statement](bugs/absent-get-misses-a-statement.md): an order is both shipped and cancelled
