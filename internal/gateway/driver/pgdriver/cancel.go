@@ -221,7 +221,7 @@ func (t *transaction) failUnwatched(a *attempt, step int, err error) *wire.Verdi
 func (d *Driver) checkCanceller(ctx context.Context, conn *pgconn.PgConn) error {
 	_, err := exchange(ctx, conn, query{sql: "SET ROLE NONE"}, query{sql: lockWaitSQL, params: texts("0", "")})
 	if err != nil {
-		return misfitf("the role that logs in must be able to end its own sessions' waits for locks: %s", d.reason(err))
+		return setupf("the role that logs in must be able to end its own sessions' waits for locks: %s", d.reason(err))
 	}
 	return nil
 }

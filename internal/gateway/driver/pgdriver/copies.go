@@ -24,7 +24,7 @@ func (p *primary) refuseCopy(ctx context.Context, conn *pgconn.PgConn, found ser
 	end := &logEnd{server: found}
 	read := end.read()
 	read.parseAgain = true
-	if _, err := exchange(ctx, conn, read); err != nil && causeOf(err) != causeIntent { // it may have no tables yet, or hide its timeline
+	if _, err := exchange(ctx, conn, read); err != nil && !recurs(err) { // it may have no tables yet, or hide its timeline
 		return err
 	}
 	homes := slices.DeleteFunc(slices.Clone(p.hosts), func(h *host) bool { return !end.hasNote(h, end.isOfThisTimeline) })

@@ -44,7 +44,7 @@ func (t *table) checkScale(op *wire.Op) error {
 }
 
 func (t *table) otherScale(c *column, declared uint32) error {
-	return misfitf("records.%s says scale.%s = %d, but that column has the type %s", t.records.Name, c.Name, declared, c.Declared)
+	return setupf("records.%s says scale.%s = %d, but that column has the type %s", t.records.Name, c.Name, declared, c.Declared)
 }
 
 // fromUnits returns an expression for the number that a count of units stands for.

@@ -53,7 +53,7 @@ func checkEncoding(_ context.Context, conn *pgconn.PgConn) error {
 	case "UTF8", "LATIN1", "SQL_ASCII":
 		return nil
 	default:
-		return misfitf("records cannot be searched in a database whose encoding is %s; keep them in one that was made with ENCODING 'UTF8'", encoding)
+		return setupf("records cannot be searched in a database whose encoding is %s; keep them in one that was made with ENCODING 'UTF8'", encoding)
 	}
 }
 

@@ -29,6 +29,7 @@ const (
 	undefinedFunction      = "42883"
 	undefinedTable         = "42P01"
 	undefinedObject        = "42704"
+	programLimitExceeded   = "54000"
 	notInPrerequisiteState = "55000"
 	objectInUse            = "55006"
 	lockNotAvailable       = "55P03"
@@ -54,6 +55,13 @@ func misfitf(format string, args ...any) error {
 	return fmt.Errorf("%w: "+format, append([]any{errMisfit}, args...)...)
 }
 
+// setupError is a misfit of the schema, the grants or the configuration, and not of a workflow's values.
+type setupError struct{ error }
+
+func (e setupError) Unwrap() error { return e.error }
+
+func setupf(format string, args ...any) error { return setupError{misfitf(format, args...)} }
+
 // errMendable refuses a promise until an operator has changed something. So a submission is parked, and does not fail.
 var errMendable = errors.New("the deciding call cannot be sent yet")
 
@@ -73,6 +81,7 @@ func hasPrefix(code string, prefixes ...string) bool {
 // cause is what an error says about the request that met it, be that an intent, a rehearsal or a statement:
 //
 //	refused   causeIntent
+//	parked    causeSetup
 //	stale     causeStale
 //	busy      causeLock, causePromise
 //	unknown   the others
@@ -85,14 +94,17 @@ const (
 	causePromise                // one of Sluice's own constraints, which keeps something for an open promise. It means "wait", and never "no"
 	causeStale                  // the data is no longer what the request has seen
 	causeTransient              // a second attempt may succeed. If that fails too, the workflow aborts and may be tried again
-	causeIntent                 // the intent's own values or statements. No other cause makes a final refusal
+	causeSetup                  // it recurs until somebody mends a statement, a schema or a grant. The workflow aborts, and may be tried again
+	causeIntent                 // the data's own fault (datafaults.go). No other cause makes a final refusal
 )
 
 // causeOf is the one function that sorts errors. A duplicate key must pass stepper.blameInsert first.
 //
-// It blames the intent for every error that is not known to have another cause. If an unlisted
-// error were retried instead, one intent that always raises it would stop the lane for everybody.
+// An error that it does not know has causeSetup. That ends its own intent's attempt, and so stops no lane.
 func causeOf(err error) cause {
+	if _, ok := errors.AsType[setupError](err); ok {
+		return causeSetup
+	}
 	if errors.Is(err, errMisfit) {
 		return causeIntent
 	}
@@ -115,9 +127,7 @@ func causeOf(err error) cause {
 		return causePromise
 	case is(lockNotAvailable, deadlockDetected):
 		return causeLock
-	case failure.Routine == raiseRoutine && !asksAgain(err): // a trigger can raise any code, and that says nothing about the server
-		return causeIntent
-	case isHstoreSyntax(failure):
+	case isDataFault(failure), isHstoreSyntax(failure):
 		return causeIntent
 	case is("58P"): // a file that a statement names is missing, or is there already
 		return causeTransient
@@ -129,8 +139,11 @@ func causeOf(err error) cause {
 		// A connection or a foreign server has failed, an object is in use, or a snapshot is too old.
 		return causeTransient
 	}
-	return causeIntent
+	return causeSetup
 }
+
+// recurs reports whether the server would answer the same request with the same error.
+func recurs(err error) bool { return causeOf(err) >= causeSetup }
 
 // keepsAPromise reports whether an error comes from one of Sluice's own constraints. None of those fails while no promise is open.
 func keepsAPromise(failure *pgconn.PgError) bool {
@@ -153,10 +166,15 @@ func isHstoreSyntax(failure *pgconn.PgError) bool {
 // reason describes an error without any secret.
 func (d *Driver) reason(err error) string { return d.failed(driver.Refused, err).Reason }
 
-// refusal reports whether an error outside the lane blames the request, and not the moment. It goes by causeOf,
-// apart from two of the server's errors that mean something else in a session of the pool.
-func (d *Driver) refusal(err error, mode pgx.TxAccessMode) (answer driver.Answer, refused bool) {
-	refused = causeOf(err) == causeIntent
+// refusal reports whether an error is an answer, on which a workflow may act.
+func (d *Driver) refusal(err error) (answer driver.Answer, refused bool) {
+	return d.failed(driver.Refused, err), causeOf(err) == causeIntent
+}
+
+// objection reports whether an error outside the lane blames the request, and not the moment. Its call then fails at once, and has no answer.
+// It goes by recurs, apart from two of the server's errors that mean something else in a session of the pool.
+func (d *Driver) objection(err error, mode pgx.TxAccessMode) (answer driver.Answer, refused bool) {
+	refused = recurs(err)
 	if failure, ok := errors.AsType[*pgconn.PgError](err); ok && failure.Routine != raiseRoutine {
 		switch failure.Code {
 		case readOnlyTransaction: // a read that writes, or else a standby
@@ -168,7 +186,20 @@ func (d *Driver) refusal(err error, mode pgx.TxAccessMode) (answer driver.Answer
 	return d.failed(driver.Refused, err), refused
 }
 
-// retry answers a request that has had no effect, and is not refused. One that is only busy or stale says nothing against its service.
+// failedRead answers a SQL read that has met an error.
+func (d *Driver) failedRead(err error) driver.Answer {
+	if refusal, refused := d.refusal(err); refused {
+		return refusal
+	}
+	answer, objects := d.objection(err, pgx.ReadOnly)
+	if !objects {
+		return d.retry(err)
+	}
+	answer.Kind, answer.Raised = driver.Failed, true
+	return answer
+}
+
+// retry answers a request that has had no effect, and is not refused. One that is only busy, stale or unfit says nothing against its service.
 func (d *Driver) retry(err error) driver.Answer {
 	answer := d.failed(driver.Retry, err)
 	switch causeOf(err) {
@@ -177,6 +208,8 @@ func (d *Driver) retry(err error) driver.Answer {
 		answer.RetryAfter = firstPause // so that the wait does not count against an effect's retry_for
 	case causeLock, causeStale:
 		answer.Particular = true
+	case causeSetup:
+		answer.Particular = !hasCode(err, readOnlyTransaction)
 	}
 	return answer
 }

@@ -79,7 +79,7 @@ func (p *primary) storeMark(ctx context.Context, conn *pgconn.PgConn, timeline *
 		write := query{sql: markSQL, params: texts(name, number(proposed)), parseAgain: true}
 		_, err = exchange(ctx, conn, write, read, query{sql: flushOnlySQL, parseAgain: true})
 	}
-	if err != nil && causeOf(err) != causeIntent {
+	if err != nil && !recurs(err) {
 		return err
 	}
 	return nil

@@ -51,7 +51,7 @@ func (s *stepper) onlyMovedRows(ctx context.Context, read *driver.Call) (bool, e
 	_, err = s.send(ctx, query{sql: "SAVEPOINT planning"},
 		query{sql: "SET LOCAL enable_indexscan = off"}, query{sql: "SET LOCAL enable_bitmapscan = off"}, query{sql: "SET LOCAL enable_seqscan = on"},
 		query{sql: "SET LOCAL jit = off"}, q, query{sql: "ROLLBACK TO planning"}, query{sql: "RELEASE planning"})
-	if err != nil && causeOf(err) == causeIntent { // it has no plan
+	if err != nil && recurs(err) { // it has no plan
 		return false, nil
 	}
 	if err != nil || planUses(gjson.Get(plan, "0.Plan"), changed) {

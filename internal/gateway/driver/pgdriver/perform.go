@@ -233,14 +233,14 @@ func (s *script) blame(ctx context.Context, end ending, isNext bool) error {
 		return nil
 	}
 	e.surprises = maxSurprises
-	if causeOf(end.err) == causeIntent && !e.isSureToFail(end) {
+	if recurs(end.err) && !e.isSureToFail(end) {
 		return nil
 	}
 	_, step, err := s.replay(e, end).stepper.decide(ctx)
 	if !errors.Is(err, errReplayed) {
 		return nil
 	}
-	if causeOf(end.err) == causeIntent && e.uses[step] != nil {
+	if recurs(end.err) && e.uses[step] != nil {
 		s.t.driver.refusers.add(e.uses[step])
 	}
 	return s.t.fail(e.attempt, step, end.err)

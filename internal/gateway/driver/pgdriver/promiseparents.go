@@ -62,7 +62,7 @@ func (p *preparation) checkParentsIn(ctx context.Context, database *Driver) erro
 				continue
 			}
 			r, err := database.rowOf(ctx, conn, &late.Step)
-			if err != nil && causeOf(err) == causeIntent {
+			if err != nil && recurs(err) {
 				return blame(i)
 			} else if err != nil {
 				return err
@@ -81,7 +81,7 @@ func (p *preparation) checkParentsIn(ctx context.Context, database *Driver) erro
 		switch err := exchangeAndRollBack(ctx, conn, probes...); {
 		case locked >= 0:
 			return blame(locked)
-		case err != nil && causeOf(err) == causeIntent: // if another step is to blame, the next seal's probes show that
+		case err != nil && recurs(err): // if another step is to blame, the next seal's probes show that
 			return blame(probed)
 		default:
 			return err

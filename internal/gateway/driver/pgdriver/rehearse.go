@@ -41,7 +41,7 @@ func (d *Driver) rehearseOnce(ctx context.Context, deadline time.Time, steps []d
 	if err == nil {
 		return driver.Answer{Kind: driver.Done, Value: value}
 	}
-	if refusal, refused := d.refusal(judge(err), pgx.ReadWrite); refused {
+	if refusal, refused := d.objection(judge(err), pgx.ReadWrite); refused {
 		return d.unlessRestoring(ctx, refusal)
 	}
 	return d.retry(err)

@@ -39,7 +39,7 @@ var errRestoring = errors.New("a dump is being restored there, or is awaited: Sl
 //
 //	a dump is being loaded, so a table has no primary key     each submission's read fails five times, and that parks it
 func (d *Driver) unlessRestoring(ctx context.Context, answer driver.Answer) driver.Answer {
-	if answer.Kind != driver.Refused || !d.hasHistory.Load() {
+	if answer.Kind != driver.Refused && answer.Kind != driver.Failed || !d.hasHistory.Load() {
 		return answer
 	}
 	var restored string

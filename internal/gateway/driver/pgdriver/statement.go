@@ -214,7 +214,7 @@ func checkCount(call *driver.Call, count int64) error {
 
 func checkParameters(statement *catalog.Statement, oids []uint32) error {
 	if len(oids) != statement.Params() {
-		return misfitf("the statement takes %d parameters, and params lists %d", len(oids), statement.Params())
+		return setupf("the statement takes %d parameters, and params lists %d", len(oids), statement.Params())
 	}
 	return nil
 }

@@ -10,7 +10,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/jackc/pgx/v5"
 	"github.com/tidwall/gjson"
 
 	"sluice/internal/gateway/driver"
@@ -157,7 +156,7 @@ func (s *stepper) timed(counted bool, part func() error) error {
 	if counted {
 		s.spent += time.Since(began)
 	}
-	answered := err == nil || errors.Is(err, errStale) || causeOf(err) == causeIntent
+	answered := err == nil || errors.Is(err, errStale) || recurs(err)
 	if answered && time.Since(began) >= limit && s.mayCatchCancels(s.attempt) {
 		return errTooSlow
 	}
@@ -570,7 +569,7 @@ func (t *transaction) repeatRead(ctx context.Context, step *driver.Step) error {
 		q.onRow, q.count = result.add, &result.count
 		_, err = t.send(ctx, q)
 	}
-	if err != nil && causeOf(err) != causeIntent {
+	if err != nil && !recurs(err) {
 		return err
 	}
 	t.pending = append(t.pending, query{sql: "ROLLBACK TO reading"}, query{sql: "RELEASE reading"})
@@ -581,7 +580,7 @@ func (t *transaction) repeatRead(ctx context.Context, step *driver.Step) error {
 	}
 	if err != nil {
 		t.driver.doubtsPlans(err) // an aged plan then makes the intent stale only once
-		refusal, refused := t.driver.refusal(err, pgx.ReadOnly)
+		refusal, refused := t.driver.refusal(err)
 		if !refused {
 			return err
 		}

@@ -108,7 +108,7 @@ func (p *primary) keepPrimaries(ctx context.Context, conn *pgconn.PgConn) error 
 	}
 	end, err := p.readLogEnd(ctx, conn)
 	if err != nil {
-		if causeOf(err) == causeIntent { // a server that hides its log's end may still be read
+		if recurs(err) { // a server that hides its log's end may still be read
 			return nil
 		}
 		return err
@@ -133,7 +133,7 @@ func (p *primary) keepPrimaries(ctx context.Context, conn *pgconn.PgConn) error 
 	if len(renewals) == 0 {
 		return nil
 	}
-	if _, err := exchange(ctx, conn, append(renewals, query{sql: flushOnlySQL})...); err != nil && causeOf(err) != causeIntent {
+	if _, err := exchange(ctx, conn, append(renewals, query{sql: flushOnlySQL})...); err != nil && !recurs(err) {
 		return err // a role that cannot write may still read, and a commit writes the notes that it needs
 	}
 	return nil

@@ -185,7 +185,7 @@ func (d *Driver) describeTable(ctx context.Context, conn *pgconn.PgConn, records
 		return nil, err
 	}
 	if text == "" {
-		err = misfitf("there is no table %s", t.name)
+		err = setupf("there is no table %s", t.name)
 	} else {
 		err = t.parse(text)
 	}
@@ -258,7 +258,7 @@ func (t *table) find(names []string) (columns []*column, err error) {
 	for _, name := range names {
 		i := slices.IndexFunc(t.All, func(c *column) bool { return c.Name == name })
 		if i < 0 {
-			return nil, misfitf("%s has no column %q", t.name, name)
+			return nil, setupf("%s has no column %q", t.name, name)
 		}
 		columns = append(columns, t.All[i])
 	}
@@ -269,21 +269,21 @@ func (t *table) find(names []string) (columns []*column, err error) {
 func (t *table) checkSafe() error {
 	switch {
 	case !t.Ordinary:
-		return misfitf("%s is a view, a foreign table or a table that others inherit from, so its rows may have "+
+		return setupf("%s is a view, a foreign table or a table that others inherit from, so its rows may have "+
 			"other names and cannot be locked reliably; name the table that holds the rows, or use SQL statements", t.name)
 	case t.Unlogged != "":
-		return misfitf("%s would lose committed writes in a crash; run ALTER TABLE %s SET LOGGED", t.Unlogged, t.Unlogged)
+		return setupf("%s would lose committed writes in a crash; run ALTER TABLE %s SET LOGGED", t.Unlogged, t.Unlogged)
 	case t.Alias != "":
-		return misfitf("records.%s has rows of %s too, which would give one row two names; "+
+		return setupf("records.%s has rows of %s too, which would give one row two names; "+
 			"use one collection that lists all the columns", t.Alias, t.name)
 	case !t.Unique:
-		return misfitf("%s needs a primary key or a unique index on %v", t.name, t.records.Table.Key)
+		return setupf("%s needs a primary key or a unique index on %v", t.name, t.records.Table.Key)
 	case t.MayDelete && !t.MayLockRows:
-		return misfitf("the role may delete rows of %s but not lock them; grant it UPDATE on at least one column", t.name)
+		return setupf("the role may delete rows of %s but not lock them; grant it UPDATE on at least one column", t.name)
 	}
 	for _, c := range t.key {
 		if c.spelling("") == "" {
-			return misfitf("the key column %s of %s takes different spellings as equal, because of its type, %s, or its "+
+			return setupf("the key column %s of %s takes different spellings as equal, because of its type, %s, or its "+
 				"collation; use a key of type text, an integer, numeric, uuid, date or timestamp, with a deterministic collation",
 				c.quoted, t.name, c.Declared)
 		}
@@ -296,7 +296,7 @@ func (t *table) checkLocks() error {
 	if t.MayLockRows {
 		return nil
 	}
-	return misfitf("the role may not lock rows of %s, so another program could change one between its check and the commit; "+
+	return setupf("the role may not lock rows of %s, so another program could change one between its check and the commit; "+
 		"grant it UPDATE on at least one column", t.name)
 }
 

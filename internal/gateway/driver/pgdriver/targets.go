@@ -230,7 +230,7 @@ func (t *targets) add(ctx context.Context, send sender, change *sqltext.Change, 
 func parses(ctx context.Context, send sender, lock targetLock, first ...query) (bool, error) {
 	parse := query{sql: lock.sql, types: lock.types, onlyParse: true, onTypes: func([]uint32) error { return nil }}
 	_, failure := send(ctx, slices.Concat([]query{{sql: "SAVEPOINT describing"}}, first, []query{parse})...)
-	if failure != nil && causeOf(failure) != causeIntent {
+	if failure != nil && !recurs(failure) {
 		return false, failure
 	}
 	_, err := send(ctx, query{sql: "ROLLBACK TO describing"}, query{sql: "RELEASE describing"})

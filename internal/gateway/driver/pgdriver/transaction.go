@@ -216,7 +216,7 @@ func (t *transaction) admit(ctx context.Context, intents []driver.Intent) (attem
 		}
 		var step int
 		a.uses, a.distinct, step, err = usages(intent.Steps, tableOf)
-		if err != nil && causeOf(err) != causeIntent {
+		if err != nil && !recurs(err) {
 			return nil, err
 		} else if err != nil {
 			a.foregone = t.driver.verdictFor(wire.Verdict_REFUSED, step, err)
@@ -430,7 +430,7 @@ func (t *transaction) fail(a *attempt, step int, err error) error {
 	case missedOwnWrites(err) && t.doubtsMiss(a):
 		a.missed++
 		a.keepsTurn = true
-	case cause == causeServer:
+	case cause == causeServer, t.prepares && hasCode(err, readOnlyTransaction): // the lane meets that in its own statements first
 		// The trouble may be with a file or a tablespace that only this intent uses. If it is everybody's, the verdict cannot be stored.
 		t.conclude(a, t.driver.verdictFor(wire.Verdict_BUSY, step, err))
 	case errors.Is(err, errNoSecondSession):
@@ -450,7 +450,7 @@ func (t *transaction) fail(a *attempt, step int, err error) error {
 		a.long = true
 	case cause == causeTransient && !a.failedBefore && !ranOutOfTime(err):
 		a.failedBefore = true
-	case cause == causeIntent && t.hasAccepted() && a.mayMindSharing(step, err):
+	case recurs(err) && t.hasAccepted() && a.mayMindSharing(step, err):
 		// The intents of a transaction share its now() and its id. So a history whose key is (k, now()) turns down the second
 		// that updates k, although it would take the two in either order.
 		t.rollBack()

@@ -42,7 +42,7 @@ func (d *Driver) Vet(ctx context.Context, deadline time.Time, step *driver.Step)
 	if err == nil {
 		return driver.Answer{Kind: driver.Done}
 	}
-	refusal, refused := d.refusal(err, pgx.ReadWrite)
+	refusal, refused := d.objection(err, pgx.ReadWrite)
 	if !refused && d.mayReset(step) {
 		return d.failed(driver.Retry, err)
 	} else if !refused {

@@ -7,7 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgxpool"
 
@@ -146,7 +145,7 @@ func (v *view) Send(ctx context.Context, deadline time.Time, call *driver.Call) 
 	return v.read(ctx, deadline, func(ctx context.Context, session *pgconn.PgConn) (driver.Answer, error) {
 		answer, err := v.driver.run(ctx, session, call, false)
 		if err != nil && !v.driver.doubtsPlans(err) {
-			if refusal, refused := v.driver.refusal(err, pgx.ReadOnly); refused {
+			if refusal, refused := v.driver.refusal(err); refused {
 				return refusal, nil
 			}
 		}
