@@ -181,7 +181,7 @@ func (s *script) firstPresent(ctx context.Context, end int) int {
 	}
 	absent := map[rowName]bool{}
 	for records, keys := range keys {
-		values, err := s.t.driver.readRecords(ctx, records, func() []string { return keys })
+		values, _, err := s.t.driver.readRecords(ctx, records, func() []string { return keys })
 		for i, key := range keys {
 			absent[rowName{records, key}] = err == nil && values[i] == nil // the stepper knows what to make of an error
 		}

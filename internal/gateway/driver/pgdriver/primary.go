@@ -60,6 +60,7 @@ type primary struct {
 	hosts       []*host                     // if the url has several (hosts.go)
 	waits       atomic.Pointer[func() bool] // whether commits wait for standbys
 	askedAll    atomic.Pointer[askedAll]    // or nil (localcommits.go)
+	replicated  atomic.Pointer[sight]       // one that the standbys have, or nil
 	sharedMarks sync.Map                    // a server's start to the name of the mark that it shares with other starts (marks.go)
 
 	mu        sync.Mutex
@@ -144,6 +145,12 @@ func (p *primary) present() server {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return p.server
+}
+
+func (p *primary) presentTerm() uint64 {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.term
 }
 
 // Server implements driver.Replicated.

@@ -19,7 +19,9 @@ func (d *Driver) Rehearse(ctx context.Context, deadline time.Time, steps []drive
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
 	d.settingReaders.note(steps...)
-	return d.insist(ctx, deadline, func(judge judge) driver.Answer { return d.rehearseOnce(ctx, deadline, steps, judge) })
+	return d.onceReplicated(ctx, func() driver.Answer {
+		return d.insist(ctx, deadline, func(judge judge) driver.Answer { return d.rehearseOnce(ctx, deadline, steps, judge) })
+	})
 }
 
 func (d *Driver) rehearseOnce(ctx context.Context, deadline time.Time, steps []driver.Step, judge judge) driver.Answer {

@@ -44,6 +44,9 @@ func (d *Driver) Send(ctx context.Context, deadline time.Time, call *driver.Call
 	if call.Undo || call.Tool.Held() {
 		return d.withFreshPlans(try, func(err error) error { return err }) // its relay repeats it
 	}
+	if call.Tool.Tier == catalog.Read {
+		return d.onceReplicated(ctx, func() driver.Answer { return d.insist(ctx, deadline, try) })
+	}
 	return d.insist(ctx, deadline, try)
 }
 

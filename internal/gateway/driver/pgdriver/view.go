@@ -51,7 +51,14 @@ func (d *Driver) OpenView(ctx context.Context, deadline time.Time) (driver.View,
 	}
 	v := &view{driver: d, lanes: map[string]driver.Progress{}, release: release, conn: conn}
 	session := conn.Conn().PgConn()
-	if err := v.begin(ctx, session); err != nil {
+	var seen *sight
+	if err = v.begin(ctx, session); err == nil {
+		seen, err = d.primary.takeSight(ctx, session)
+	}
+	if err == nil {
+		err = d.awaitSight(ctx, seen)
+	}
+	if err != nil {
 		v.end()
 		return nil, d.failed(driver.Retry, err)
 	}
