@@ -35,7 +35,12 @@ type Renamable interface {
 	Formerly(name string) Replicated
 	// ID returns the random number that the database stores, or 0. With give, one that has Sluice's tables and no number gets one.
 	ID(ctx context.Context, deadline time.Time, give bool) (uint64, Answer)
+	// KeepOff has the driver check the id whenever a session opens, and at each call of ID. It uses no database that has an owner.
+	KeepOff(Owners)
 }
+
+// Owners returns the other service whose database has an id, or "".
+type Owners func(ctx context.Context, id uint64) (service string, _ error)
 
 // Promotable is a Replicated driver whose servers can tell their timelines.
 type Promotable interface {

@@ -114,6 +114,6 @@ func (c *Relay) tendDatabase(ctx context.Context, name string) {
 		_ = c.withdrawStopped(ctx, name) // it is tried again in the next round
 	case proof.Kind == driver.Done:
 		db.identify(ctx, floor)
-		db.checkUnshared(ctx, db.now().Add(proveEvery)) // before a restore can take the id away
+		db.recheckID(ctx) // before a restore can take the id away
 	}
 }

@@ -2,8 +2,6 @@ package relay
 
 import (
 	"context"
-	"fmt"
-	"time"
 
 	"sluice/internal/gateway/driver"
 	"sluice/internal/transport/wire"
@@ -43,47 +41,28 @@ func (c *Relay) LoggedID(ctx context.Context, name string) uint64 {
 	return reply.GetFloor().GetId()
 }
 
-// comparison is of a service's database with the id of another service.
-type comparison struct {
-	service string
-	id      uint64
+// ownersBeside tells a service's driver which ids are those of other services' databases.
+func (c *Relay) ownersBeside(name string) driver.Owners {
+	return func(ctx context.Context, id uint64) (string, error) {
+		latest := c.latest.Load()
+		if service := latest.config.Catalog.Services[name]; service == nil || !service.Joins {
+			return "", nil
+		}
+		floors, err := latest.knownFloors(ctx)
+		for _, floor := range floors {
+			if other := latest.config.Catalog.Services[floor.Database]; floor.Id == id && other != nil && other.HasLane && other.Name != name {
+				return other.Name, nil
+			}
+		}
+		return "", err
+	}
 }
 
-// checkUnshared precedes each request, and answers Done or Retry. A service counts as down while its database has another's id,
-// since an address can come to lead elsewhere after its file was checked. A database is asked once for each id that the log has. Otherwise:
-//
-//	a pooler sends "reports" to the database of "db"     A commits through "db", and a restore loses that     B reads through "reports"
-func (e *retryLoop) checkUnshared(ctx context.Context, deadline time.Time) driver.Answer {
-	renamable, ok := e.driver.(driver.Renamable)
-	if !ok || !e.service.Joins {
-		return driver.Answer{Kind: driver.Done}
+// recheckID is for sessions that were opened before their database had an id, or before the log had that.
+func (db databaseClient) recheckID(ctx context.Context) {
+	if renamable, ok := db.driver.(driver.Renamable); ok && db.service.Joins {
+		renamable.ID(ctx, db.now().Add(proveEvery), false)
 	}
-	floors, err := e.knownFloors(ctx)
-	if err != nil {
-		return driver.Answer{Kind: driver.Retry, NotSent: true, Reason: "the ids of the databases are not yet known: " + err.Error()}
-	}
-	for _, floor := range floors {
-		other := e.config.Catalog.Services[floor.Database]
-		if floor.Id == 0 || other == nil || !other.HasLane || other.Name == e.service.Name {
-			continue
-		}
-		compared := comparison{e.service.Name, floor.Id}
-		wasShared, known := e.sharesID.Load(compared)
-		if known && wasShared == false {
-			continue
-		}
-		id, answer := renamable.ID(ctx, deadline, false)
-		if answer.Kind != driver.Done {
-			answer.Kind, answer.NotSent = driver.Retry, true
-			return answer
-		}
-		shared := id == floor.Id || known && id == 0 // a restore may have taken the id away
-		if e.sharesID.Store(compared, shared); shared {
-			return driver.Answer{Kind: driver.Retry, NotSent: true, Reason: fmt.Sprintf("service %[1]s leads to the database of service %[2]s: keep one service for it. "+
-				"If %[1]s is a copy, run this there and restart the gateways: DELETE FROM sluice_progress WHERE lane LIKE 'id #%%'", e.service.Name, other.Name)}
-		}
-	}
-	return driver.Answer{Kind: driver.Done}
 }
 
 // knownFloors returns those of the last heartbeat. Before the first, it asks the log.

@@ -66,7 +66,6 @@ type Relay struct {
 	floors         *atomic.Value // a []*wire.Floor
 
 	sameDatabase sync.Map // by a pair of URLs
-	sharesID     sync.Map // by a comparison
 }
 
 // New returns a Relay.

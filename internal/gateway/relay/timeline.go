@@ -17,6 +17,9 @@ func (c *Relay) oversee(service *catalog.Service, d driver.Driver) {
 	if promotable, ok := d.(driver.Promotable); ok {
 		promotable.Consult(c.witnessOf(service))
 	}
+	if renamable, ok := d.(driver.Renamable); ok && service.Joins {
+		renamable.KeepOff(c.ownersBeside(service.Name))
+	}
 	if replicator, ok := d.(driver.Replicator); ok {
 		replicator.AwaitStandbysIf(func() bool { return c.awaitsStandbys(service) })
 	}

@@ -57,11 +57,13 @@ type primary struct {
 	login       login
 	pooler      poolerCheck
 	startWatch  func()
-	hosts       []*host                     // if the url has several (hosts.go)
-	waits       atomic.Pointer[func() bool] // whether commits wait for standbys
-	askedAll    atomic.Pointer[askedAll]    // or nil (localcommits.go)
-	replicated  atomic.Pointer[sight]       // one that the standbys have, or nil
-	sharedMarks sync.Map                    // a server's start to the name of the mark that it shares with other starts (marks.go)
+	hosts       []*host                       // if the url has several (hosts.go)
+	waits       atomic.Pointer[func() bool]   // whether commits wait for standbys
+	askedAll    atomic.Pointer[askedAll]      // or nil (localcommits.go)
+	replicated  atomic.Pointer[sight]         // one that the standbys have, or nil
+	owners      atomic.Pointer[driver.Owners] // or nil (ownid.go)
+	refusedID   atomic.Uint64
+	sharedMarks sync.Map // a server's start to the name of the mark that it shares with other starts (marks.go)
 
 	mu        sync.Mutex
 	server    server
@@ -97,6 +99,9 @@ func newPrimary(life context.Context, service *catalog.Service, config *pgconn.C
 func (p *primary) admit(ctx context.Context, conn *pgconn.PgConn) error {
 	found, pid, err := p.identify(ctx, conn)
 	if err != nil {
+		return err
+	}
+	if err := p.admitID(ctx, conn); err != nil {
 		return err
 	}
 	s := socketOf(conn)
@@ -178,6 +183,10 @@ func (p *primary) startTerm(next server) {
 			"from_timeline", p.server.timeline.GetNumber(), "to_timeline", next.timeline.GetNumber())
 	}
 	p.server = next
+	p.endSessions()
+}
+
+func (p *primary) endSessions() {
 	p.term++
 	for s := range p.sockets {
 		if s.admitted {

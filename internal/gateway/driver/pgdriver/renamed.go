@@ -20,16 +20,23 @@ const (
 	idSQL     = `SELECT intent_id FROM sluice_progress WHERE starts_with(lane, 'id #') ORDER BY lane COLLATE "C" LIMIT 1`
 )
 
+func readID(into *uint64) query {
+	return query{sql: idSQL, onRow: func(_ []pgconn.FieldDescription, c [][]byte) { *into = parseNumber(c[0]) }}
+}
+
 // ID implements driver.Renamable.
 func (d *Driver) ID(ctx context.Context, deadline time.Time, give bool) (id uint64, _ driver.Answer) {
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
-	read := query{sql: idSQL, onRow: func(_ []pgconn.FieldDescription, c [][]byte) { id = parseNumber(c[0]) }}
+	read := readID(&id)
 	err := d.ask(ctx, read)
 	if err == nil && id == 0 && give {
 		err = d.ask(ctx, query{sql: lockIDSQL}, query{sql: giveIDSQL, params: texts(number(rand.Uint64() | 1))}, read, query{sql: flushOnlySQL})
 	}
-	if err != nil && !hasCode(err, undefinedTable) {
+	if err == nil || hasCode(err, undefinedTable) {
+		err = d.primary.checkID(ctx, id)
+	}
+	if err != nil {
 		return 0, d.failed(driver.Retry, err)
 	}
 	return id, driver.Answer{Kind: driver.Done}
