@@ -38,6 +38,20 @@ func TestPutsOfRowsThatHaveAlwaysBeenNew(t *testing.T) {
 	})
 }
 
+func TestADuplicateAmongManyNewRowsIsRefusedAtOnce(t *testing.T) {
+	runFolded(t, map[string]func(*lab){"in a second unique column": func(l *lab) {
+		l.start("CREATE TABLE stock (k text PRIMARY KEY, n int UNIQUE); INSERT INTO stock VALUES ('a', 0)", stockConfig)
+		var puts steps
+		for i := range 250 {
+			puts = append(puts, l.put(fmt.Sprint("stock/", i), fmt.Sprintf(`{"n":%d}`, i)))
+		}
+		if verdicts, err := l.driver.Fold(l.Context(), l.batch(puts)); verdicts != nil || err != nil { // Fold redoes without a bound
+			l.Fatalf("got %v and %v", verdicts, err)
+		}
+		l.wantIn(l.wantVerdicts(l.settle(l.finish(l.batch(puts)), puts), "refused")[0].Reason, "23505")
+	}})
+}
+
 func TestOnlyAWriteThatNoRowCouldFailNeedsNoLoad(t *testing.T) {
 	runAll(t, map[string]func(*lab){"writes": func(l *lab) {
 		l.start(`CREATE TABLE wide (k int PRIMARY KEY, n bigint NOT NULL); CREATE TABLE narrow (k varchar(3) PRIMARY KEY, n int NOT NULL);

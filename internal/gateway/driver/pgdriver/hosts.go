@@ -99,6 +99,7 @@ func (p *primary) listHosts() (hosts []*host) {
 			continue
 		}
 		h.config.ValidateConnect = nil // or target_session_attrs=read-write would turn every standby away
+		h.config.AfterConnect = readCommitted
 		h.config.RuntimeParams["application_name"] = "sluice watch"
 		setHosts(h.config, slices.DeleteFunc(hostsOf(p.config), func(other *pgconn.FallbackConfig) bool {
 			return other.Host != listed.Host || other.Port != listed.Port
@@ -108,6 +109,11 @@ func (p *primary) listHosts() (hosts []*host) {
 		hosts = append(hosts, h)
 	}
 	return hosts
+}
+
+// readCommitted overrides the database's default, since a standby refuses every query at SERIALIZABLE, even one that calls set_config.
+func readCommitted(ctx context.Context, conn *pgconn.PgConn) error {
+	return conn.Exec(ctx, "SET default_transaction_isolation = 'read committed'").Close()
 }
 
 // awaitHost asks a host until it is settled, and otherwise returns its last answer.

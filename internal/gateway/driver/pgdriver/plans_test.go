@@ -14,14 +14,14 @@ import (
 
 func TestAgedPlansRefuseNobody(t *testing.T) {
 	runBothWays(t, map[string]func(*lab){
-		"a write in the lane":          agedPlanInLane,
-		"a read in the lane":           agedPlanInRepeatedRead,
-		"a read":                       agedPlanInCall("peek"),
-		"an effect":                    agedPlanInCall("touch"),
-		"a rehearsal":                  agedPlanInRehearsal,
-		"a record of another table":    recordOfAnotherTable,
-		"a load":                       agedPlanInLoad,
-		"a true mismatch is a refusal": trueMismatch,
+		"a write in the lane":       agedPlanInLane,
+		"a read in the lane":        agedPlanInRepeatedRead,
+		"a read":                    agedPlanInCall("peek"),
+		"an effect":                 agedPlanInCall("touch"),
+		"a rehearsal":               agedPlanInRehearsal,
+		"a record of another table": recordOfAnotherTable,
+		"a load":                    agedPlanInLoad,
+		"a true mismatch is named":  trueMismatch,
 	})
 }
 
@@ -89,7 +89,7 @@ func trueMismatch(l *lab) {
 	wrong := steps{l.call("held_wrong", "{}")}
 	l.wantIn(l.wantVerdicts(l.settle(l.finish(l.batch(wrong)), wrong), "refused")[0].Reason, "42804")
 	answer := l.sendUnder("key", "wrong")
-	if answer.Kind != driver.Refused {
+	if answer.Kind != driver.Retry || !answer.Particular {
 		l.Fatalf("got %+v", answer)
 	}
 	l.wantIn(answer.Reason, "42804")

@@ -6,6 +6,7 @@ import (
 	"context"
 	"strings"
 	"testing"
+	"time"
 
 	"sluice/internal/gateway/driver"
 	"sluice/internal/gateway/driver/pgdriver/pgtest"
@@ -19,7 +20,7 @@ func TestNoReadShowsAWriteThatAFailoverTakesBack(t *testing.T) {
 		"a load":     func(ctx context.Context) driver.Answer { return reader.Load(ctx, soon(), g.catalog.Records["s"], "a") },
 		"a SQL read": func(ctx context.Context) driver.Answer { return reader.Send(ctx, soon(), g.call("look", "{}").Call) },
 		"a rehearsal": func(ctx context.Context) driver.Answer {
-			return reader.Rehearse(ctx, soon(), steps{g.add("s/a", 0), g.saw("s/a", "")})
+			return reader.Rehearse(ctx, soon(), steps{g.add("s/a", 0), g.ask("s/a")})
 		},
 		"a snapshot": func(ctx context.Context) driver.Answer {
 			view, answer := reader.OpenView(ctx, soon())
@@ -31,12 +32,11 @@ func TestNoReadShowsAWriteThatAFailoverTakesBack(t *testing.T) {
 		},
 	}
 	awaitAnswer := func(read func(context.Context) driver.Answer) (shown string) {
-		for t.Context().Err() == nil {
-			if answer := read(t.Context()); answer.Kind == driver.Done {
-				return string(answer.Value)
+		for deadline := soon(); ; {
+			if answer := read(t.Context()); answer.Kind != driver.Retry || time.Now().After(deadline) {
+				return string(answer.Value) + answer.Reason
 			}
 		}
-		return ""
 	}
 	for _, read := range reads {
 		g.wantIn(awaitAnswer(read), `"n":100`)

@@ -171,3 +171,12 @@ func TestADriverMissesASilentStandbyButNoOldPrimary(t *testing.T) {
 		t.Fatal("it misses the old primary")
 	}
 }
+
+func TestAStandbyAnswersUnderASerializableDefault(t *testing.T) {
+	p := startPair(t)
+	p.db.Run(t, "CREATE ROLE app LOGIN; GRANT ALL ON ALL TABLES IN SCHEMA public TO app; ALTER ROLE app SET default_transaction_isolation = serializable")
+	p.awaitStandby()
+	p.db.URL = strings.Replace(p.db.URL, "postgres@", "app@", 1)
+	p.awaitHosts(p.db.Address, p.standby.Address)
+	p.wantConfirmed()
+}

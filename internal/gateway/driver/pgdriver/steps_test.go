@@ -330,7 +330,12 @@ func sqlReads(l *lab) {
 		statement("ranked", "read", "SELECT k FROM stock ORDER BY n, k", ""), statement("sneak", "read", "DELETE FROM stock", ""),
 		statement("miscounted", "read", "SELECT $1::int", ""), statement("third", "read", "SELECT FROM stock WHERE k = 'c'", "min_rows = 1"))
 	unordered, ranked, third := l.read("any"), l.read("ranked"), l.read("third")
-	l.one("accepted", unordered, ranked, third, l.read("sneak"), l.read("miscounted"), l.add("stock/a", 1))
+	for _, mistaken := range []string{"sneak", "miscounted"} {
+		if answer := l.send(mistaken, "{}"); answer.Kind != driver.Failed {
+			l.Fatalf("%s gets %+v", mistaken, answer)
+		}
+	}
+	l.one("accepted", unordered, ranked, third, l.add("stock/a", 1))
 	l.want("SELECT k FROM stock", "b;a")
 	l.decide("accepted stale accepted stale stale", steps{unordered}, steps{ranked}, steps{l.put("stock/c", `{"n":1}`)}, steps{unordered}, steps{third})
 }
