@@ -3,11 +3,6 @@
 Each cause has a line among [the README's known issues](../README.md#known-issues), which also link to a few single bugs. The worst come first.
 Each bug has a test that is expected to fail while the bug is on this page. To close a bug, delete its line here. With a cause's last bug, delete its heading and its line in the README.
 
-## Standbys
-
-- [locked-row-skips-the-standby](bugs/locked-row-skips-the-standby.md): a commit that has waited for another program's row lock is confirmed before the listed standby has it
-- [run-sees-a-write-that-aborts](bugs/run-sees-a-write-that-aborts.md): a run is shown a write that then aborts
-
 ## Deploys
 
 - [deploy-empties-a-charges-result](bugs/deploy-empties-a-charges-result.md): after a deploy, a refund is sent with an empty id
@@ -40,10 +35,6 @@ Each bug has a test that is expected to fail while the bug is on this page. To c
 
 - [serializable-program-misses-a-booking](bugs/serializable-program-misses-a-booking.md): a SERIALIZABLE program closes an account that has a booked order
 
-## Moved addresses
-
-- [moved-address-reads-past-a-loss](bugs/moved-address-reads-past-a-loss.md): a workflow commits on a row that lacks a confirmed commit
-
 ## Advice on resources
 
 - [advice-on-resources-loses-an-update](bugs/advice-on-resources-loses-an-update.md): the advice of `tools check` loses an update
@@ -51,11 +42,6 @@ Each bug has a test that is expected to fail while the bug is on this page. To c
 ## Aborts
 
 - [abort-misses-a-branch](bugs/abort-misses-a-branch.md): `sluice abort` succeeds, and another branch commits
-
-## Passing errors
-
-- [read-only-while-the-disk-is-short](bugs/read-only-while-the-disk-is-short.md): a read-only second fails bookings for good
-- [missing-grant-fails-orders-for-good](bugs/missing-grant-fails-orders-for-good.md): a missing grant or a renamed column fails orders for good
 
 ## Reservations
 
@@ -89,7 +75,6 @@ Each bug has a test that is expected to fail while the bug is on this page. To c
 
 ## Slow lanes
 
-- [duplicate-key-stops-the-lane](bugs/duplicate-key-stops-the-lane.md): one duplicate key stops every commit on a database for 10 s
 - [trigger-on-a-read-row-ends-batching](bugs/trigger-on-a-read-row-ends-batching.md): a common trigger cuts a lane from over 300 commits a second to 30 to 60
 - [bulk-update-delays-a-free-row](bugs/bulk-update-delays-a-free-row.md): a row that was locked for 0.3 s keeps its workflow waiting for 30 s
 - [bulk-update-stalls-the-lane](bugs/bulk-update-stalls-the-lane.md): orders for free rows wait for seconds beside a bulk update
@@ -111,7 +96,6 @@ Each bug has a test that is expected to fail while the bug is on this page. To c
 
 ## Healthy standbys
 
-- [serializable-default-stops-commits](bugs/serializable-default-stops-commits.md): a SERIALIZABLE default stops all commits
 - [dead-stream-counts-as-a-standby](bugs/dead-stream-counts-as-a-standby.md): a dead stream counts as a standby
 
 ## Operators' tools

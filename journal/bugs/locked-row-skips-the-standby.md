@@ -1,11 +1,13 @@
 # locked-row-skips-the-standby: a commit that has waited for another program's row lock is confirmed before the listed standby has it
 
-**Open.** Found at 0693ddee by a model that tested the lane under load.
+**Fixed.** Found at 0693ddee by a model that tested the lane under load.
 
 **How it showed.** A commit that has waited for another program's row lock is confirmed before the listed standby has it. A failover then loses it. The ledger has the charge, and the inventory lacks the stock. Sluice then stops the inventory. The workflow must fold, with no time default or audit trigger. With 30 ms of lag and a busy row, 2 of 6 plain failovers stopped the lane.
 
-**Cause.** The fold commits on a waiter's session (`pgdriver/waiter.go`). `lane.go` and `joint.go` wait on the lane's own session. Its cached `logEnd` is that of the batch before (`logend.go`).
+**Cause.** Each session kept the log's end from its last commit. The fold committed in a waiter's session, and the lane then waited for the end that its own session had kept from the batch before.
 
-**A fix to try.** Have each commit return its log end, and wait for that. Drop the cache.
+**Fix.** No session keeps a position. A commit gives its own (`pgdriver/position.go`), and `awaitStandbys` takes nothing else. The lane's verdicts are inside a function that waits first. See [evidence of a commit](../evidence-of-a-commit.md).
 
-**Test.** The slow story `slow/lane/locked_row_skips_the_standby.py`.
+**Test.** `TestNoPathConfirmsWhatAFailoverTakesBack` takes 13 paths beside a standby whose stream it holds, and then promotes that. Both of its waiters fail without the fix. The slow story `slow/lane/locked_row_skips_the_standby.py`.
+
+**Cost.** None for a batch. Whoever vouches for a prepared transaction makes one more commit.

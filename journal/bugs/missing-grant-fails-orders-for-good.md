@@ -1,10 +1,14 @@
 # missing-grant-fails-orders-for-good: a missing grant or a renamed column fails orders for good
 
-**Open.** Found at 0693ddee by a model that built a shipping back office as a new user would.
+**Fixed.** Found at 0693ddee by a model that built a shipping back office as a new user would.
 
 **How it showed.** A SQL tool's 42501, 42703 or 42P01 counts as a no. The ids can never run again. A record's read waits out a renamed column.
 durable.md says that a workflow fails only if somebody says no.
 
-**Cause.** The default of `causeOf` in `pgdriver/failure.go`.
+**Cause.** `causeOf` in `pgdriver/failure.go` blamed the workflow for every error that it did not know. So did the driver's own complaints about a table, such as a missing key.
 
-**Test.** The slow story `slow/shop/missing_grant_fails_orders_for_good.py`.
+**Fix.** Only the errors in `pgdriver/datafaults.go` are refusals. Any other aborts the attempt, which may be tried again: see [what is a refusal](../what-is-a-refusal.md).
+
+**Test.** `TestOnlyTheDatasOwnFaultIsARefusal` makes each error in the lane, in a statement and in a read. The slow story `slow/shop/missing_grant_fails_orders_for_good.py`.
+
+**Cost.** A mistaken statement outside the lane is retried as in an outage, so its author hears of it later. `sluice tools check` still names most at once.

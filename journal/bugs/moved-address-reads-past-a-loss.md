@@ -1,11 +1,13 @@
 # moved-address-reads-past-a-loss: a workflow commits on a row that lacks a confirmed commit
 
-**Open.** Found at 0693ddee by a model that tested the lane under load.
+**Fixed.** Found at 0693ddee by a model that tested the lane under load.
 
 **How it showed.** A workflow commits on a row that lacks a confirmed commit. A service that is only read has its address moved to another service's database. That database is then restored. This is rare.
 
-**Cause.** `relay/ids.go` remembers "a different database" until a restart.
+**Cause.** The relay compared each database once with the other services' ids, and remembered a difference until a restart.
 
-**A fix to try.** Compare the id whenever a session opens.
+**Fix.** That memory is gone. Each session reads the id before it is admitted (`pgdriver/ownid.go`). The id is also read each second, for sessions that are older than it, and a match ends them all.
 
-**Test.** The slow story `slow/lane/moved_address_reads_past_a_loss.py`.
+**Test.** `TestNoSessionIsUsedOnAnotherServicesDatabase`. The slow story `slow/lane/moved_address_reads_past_a_loss.py`.
+
+**Cost.** With several databases, one more round trip for each new session, and one query a second. No session opens while `sluice_progress` is locked against readers. A request no longer looks anything up.

@@ -1,12 +1,13 @@
 # serializable-default-stops-commits: a SERIALIZABLE default stops all commits
 
-**Open.** Found at 0693ddee by a model that checked what the code assumes against PostgreSQL's and SQLAlchemy's sources.
+**Fixed.** Found at 0693ddee by a model that checked what the code assumes against PostgreSQL's and SQLAlchemy's sources.
 
 **How it showed.** A healthy listed standby "does not answer as a standby". The configuration's check passes.
 
-**Cause.** `newPrimary` in primary.go drops `AfterConnect`, so hosts.go asks with the database's defaults.
-See, in PostgreSQL's source, src/backend/storage/lmgr/predicate.c refuses that level on a standby.
+**Cause.** The connections on which hosts are asked had the database's defaults, and a standby refuses every query at SERIALIZABLE.
 
-**A fix to try.** Give every connection the driver's settings, and show a host's error.
+**Fix.** They first set READ COMMITTED. That takes a `SET`, since the standby also refuses the `SELECT set_config` by which other sessions get their settings.
 
-**Test.** The slow story `slow/assumptions/serializable_default_stops_commits.py`.
+**Test.** `TestAStandbyAnswersUnderASerializableDefault`. The slow story `slow/assumptions/serializable_default_stops_commits.py`.
+
+**Cost.** One round trip for each such connection.

@@ -33,7 +33,7 @@ type view struct {
 	conn *pgxpool.Conn // nil once it has ended
 }
 
-// OpenView implements driver.Viewer. The transaction's first statement fixes its state, and reads the lanes' rows in it.
+// OpenView implements driver.Viewer. The transaction's first query fixes its state, and the next reads the lanes' rows in it.
 func (d *Driver) OpenView(ctx context.Context, deadline time.Time) (driver.View, driver.Answer) {
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
@@ -71,13 +71,18 @@ func (d *Driver) OpenView(ctx context.Context, deadline time.Time) (driver.View,
 func (v *view) begin(ctx context.Context, session *pgconn.PgConn) error {
 	var asked time.Time
 	for first := []query{}; ; first = []query{{sql: "ROLLBACK"}} {
-		var hasMarker string
+		var hasMarker, restored string
 		clear(v.lanes)
-		queries := append(first, query{sql: "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY"}, query{sql: waitForLocksSQL}, v.driver.underOwnName().readProgress(v.lanes))
+		queries := append(first, query{sql: "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY"}, query{sql: waitForLocksSQL},
+			query{sql: restoredSQL, onRow: scan(&restored)}, v.driver.underOwnName().readProgress(v.lanes))
 		if v.driver.service.MeetsPromises {
 			queries = append(queries, query{sql: "SELECT " + early.HasMarkerSQL, onRow: scan(&hasMarker)})
 		}
-		if _, err := exchange(ctx, session, append(queries, query{sql: "SAVEPOINT reading"})...); err != nil || hasMarker != "t" {
+		_, err := exchange(ctx, session, append(queries, query{sql: "SAVEPOINT reading"})...)
+		if err == nil && restored != "t" { // its caller's proof is from before it waited for a session
+			err = errRestoring
+		}
+		if err != nil || hasMarker != "t" {
 			if !asked.IsZero() {
 				go v.driver.inBackground(v.driver.books.EndQuiet)
 			}
