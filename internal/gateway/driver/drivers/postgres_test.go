@@ -73,7 +73,7 @@ func postgresConforms(t *testing.T, server *pgtest.Database) {
 			t.Parallel()
 			mark := "COMMIT\x00"
 			if name == "irreversible" {
-				mark = "commit\x00" // as pgx spells it
+				mark = "commit\x00" // as a statement spells it
 			}
 			conform(t, func(t *testing.T) subject {
 				db := server.Another(t)

@@ -73,7 +73,7 @@ func (p *primary) withhold(verdicts []*wire.Verdict, at position) unconfirmed {
 // commitAndAwait ends a session's transaction with some last queries, and returns once the standbys have it.
 func (p *primary) commitAndAwait(ctx context.Context, conn *pgconn.PgConn, queries ...query) error {
 	var at position
-	if _, err := exchange(ctx, conn, append(queries, query{sql: durableSQL}, p.commitQuery("COMMIT", &at))...); err != nil {
+	if _, err := exchange(ctx, conn, append(queries, query{sql: durableSQL}, p.commitQuery("commit", &at))...); err != nil {
 		return err
 	}
 	return p.awaitStandbys(ctx, conn, at)
