@@ -79,18 +79,18 @@ func (p *primary) commitAndAwait(ctx context.Context, conn *pgconn.PgConn, queri
 	return p.awaitStandbys(ctx, conn, at)
 }
 
-// A commit that has written nothing waits for no synchronous standby. These write, and leave no row.
-const (
-	addScrapSQL  = `INSERT INTO sluice_calls (key, expires) VALUES ('commit ' || pg_catalog.txid_current(), '-infinity')`
-	dropScrapSQL = `DELETE FROM sluice_calls WHERE key = 'commit ' || pg_catalog.txid_current()`
-)
-
-// commitOwn runs some of the driver's own queries in an idle session, and commits them with a write.
-// The standbys then have all that the session has seen, whoever has committed or prepared that.
+// commitOwn runs some of the driver's own queries in an idle session, as one transaction.
+// If they write, the standbys then have all that the session has seen, whoever has committed or prepared that.
 func (p *primary) commitOwn(ctx context.Context, conn *pgconn.PgConn, queries ...query) error {
-	err := p.commitAndAwait(ctx, conn, slices.Concat([]query{{sql: "BEGIN"}}, queries, []query{{sql: addScrapSQL}, {sql: dropScrapSQL}})...)
+	err := p.commitAndAwait(ctx, conn, append([]query{{sql: "BEGIN"}}, queries...)...)
 	if err != nil && !conn.IsClosed() && conn.TxStatus() != 'I' {
 		_, _ = exchange(ctx, conn, query{sql: "ROLLBACK"}) // or else the pool drops the connection
 	}
 	return err
+}
+
+// scrap writes, and leaves no row. A commit that has written nothing waits for no synchronous standby.
+var scrap = []query{
+	{sql: `INSERT INTO sluice_calls (key, expires) VALUES ('scrap ' || pg_catalog.txid_current(), '-infinity')`},
+	{sql: `DELETE FROM sluice_calls WHERE key = 'scrap ' || pg_catalog.txid_current()`},
 }

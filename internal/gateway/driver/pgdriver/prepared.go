@@ -105,7 +105,7 @@ func (d *Driver) ask(ctx context.Context, queries ...query) error {
 
 // askPresent is ask for an answer that an old primary must not give. It costs a round trip to the witness.
 func (d *Driver) askPresent(ctx context.Context, queries ...query) error {
-	return d.borrowBy(ctx, d.pool.Acquire, func(conn *pgconn.PgConn) error { return d.primary.vouchFor(ctx, conn, queries...) })
+	return d.borrowBy(ctx, d.pool.Acquire, func(conn *pgconn.PgConn) error { return d.primary.vouchForWrites(ctx, conn, queries...) })
 }
 
 // Prepared implements driver.Joiner.
@@ -164,7 +164,7 @@ func (d *Driver) Finish(ctx context.Context, deadline time.Time, lane string, ot
 		}
 		touch := readRow(name, &after)
 		touch.sql = touchRowSQL
-		return participant.primary.vouchFor(ctx, conn, touch)
+		return participant.primary.vouchForWrites(ctx, conn, touch)
 	})
 	switch {
 	case err != nil:

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -88,11 +89,16 @@ func (p *primary) confirmTerm(ctx context.Context, term uint64) error {
 	return nil
 }
 
-// vouchFor commits some queries in an idle session (commitOwn). It fails unless the standbys then have all that the session
+// vouchFor is vouchForWrites with queries that need not write, or none.
+func (p *primary) vouchFor(ctx context.Context, conn *pgconn.PgConn, queries ...query) error {
+	return p.vouchForWrites(ctx, conn, slices.Concat(queries, scrap)...)
+}
+
+// vouchForWrites commits some queries in an idle session (commitOwn). It fails unless the standbys then have all that the session
 // has seen, and its server had no known successor when it gave all its answers so far. Otherwise:
 //
 //	a promoted coordinator commits A, and its subordinate stays prepared     a sweep asks the old primary, and rolls that back
-func (p *primary) vouchFor(ctx context.Context, conn *pgconn.PgConn, queries ...query) error {
+func (p *primary) vouchForWrites(ctx context.Context, conn *pgconn.PgConn, queries ...query) error {
 	if err := p.commitOwn(ctx, conn, queries...); err != nil {
 		return err
 	}
