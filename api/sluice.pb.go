@@ -8801,8 +8801,9 @@ type Wait struct {
 	ForMs    int64                  `protobuf:"varint,3,opt,name=for_ms,json=forMs,proto3" json:"for_ms,omitempty"`
 	Frontier string                 `protobuf:"bytes,4,opt,name=frontier,proto3" json:"frontier,omitempty"` // the workflow with the oldest claim on the resource, if any has one
 	// If it waits to overwrite a row of PostgreSQL that does not chain for it: how long that row's queue takes, and one turn there.
-	QueueMs       *int64 `protobuf:"varint,12700,opt,name=queue_ms,json=queueMs,proto3,oneof" json:"queue_ms,omitempty"`
-	TurnMs        *int64 `protobuf:"varint,12701,opt,name=turn_ms,json=turnMs,proto3,oneof" json:"turn_ms,omitempty"`
+	QueueMs       *int64  `protobuf:"varint,12700,opt,name=queue_ms,json=queueMs,proto3,oneof" json:"queue_ms,omitempty"`
+	TurnMs        *int64  `protobuf:"varint,12701,opt,name=turn_ms,json=turnMs,proto3,oneof" json:"turn_ms,omitempty"`
+	Reason        *string `protobuf:"bytes,14830,opt,name=reason,proto3,oneof" json:"reason,omitempty"` // if its deciding call has been answered: why its databases have yet to follow
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -8877,6 +8878,13 @@ func (x *Wait) GetTurnMs() int64 {
 		return *x.TurnMs
 	}
 	return 0
+}
+
+func (x *Wait) GetReason() string {
+	if x != nil && x.Reason != nil {
+		return *x.Reason
+	}
+	return ""
 }
 
 type ListOwedRequest struct {
@@ -12252,17 +12260,19 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\x05waits\x18\t \x03(\v2\x0f.sluice.v1.WaitR\x05waits\x12/\n" +
 	"\bapproval\x18\n" +
 	" \x01(\v2\x13.sluice.v1.ApprovalR\bapproval\x12\x1b\n" +
-	"\bdetached\x18\x90\x03 \x01(\bR\bdetached\"\xc6\x01\n" +
+	"\bdetached\x18\x90\x03 \x01(\bR\bdetached\"\xef\x01\n" +
 	"\x04Wait\x12\x1a\n" +
 	"\bresource\x18\x01 \x01(\tR\bresource\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\x12\x15\n" +
 	"\x06for_ms\x18\x03 \x01(\x03R\x05forMs\x12\x1a\n" +
 	"\bfrontier\x18\x04 \x01(\tR\bfrontier\x12\x1f\n" +
 	"\bqueue_ms\x18\x9cc \x01(\x03H\x00R\aqueueMs\x88\x01\x01\x12\x1d\n" +
-	"\aturn_ms\x18\x9dc \x01(\x03H\x01R\x06turnMs\x88\x01\x01B\v\n" +
+	"\aturn_ms\x18\x9dc \x01(\x03H\x01R\x06turnMs\x88\x01\x01\x12\x1c\n" +
+	"\x06reason\x18\xees \x01(\tH\x02R\x06reason\x88\x01\x01B\v\n" +
 	"\t_queue_msB\n" +
 	"\n" +
-	"\b_turn_ms\"-\n" +
+	"\b_turn_msB\t\n" +
+	"\a_reason\"-\n" +
 	"\x0fListOwedRequest\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\"\x87\x01\n" +
 	"\x10ListOwedResponse\x12#\n" +

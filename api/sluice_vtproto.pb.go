@@ -7455,6 +7455,17 @@ func (m *Wait) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Reason != nil {
+		i -= len(*m.Reason)
+		copy(dAtA[i:], *m.Reason)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(*m.Reason)))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0x9e
+		i--
+		dAtA[i] = 0xf2
+	}
 	if m.TurnMs != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.TurnMs))
 		i--
@@ -12816,6 +12827,10 @@ func (m *Wait) SizeVT() (n int) {
 	}
 	if m.TurnMs != nil {
 		n += 3 + protohelpers.SizeOfVarint(uint64(*m.TurnMs))
+	}
+	if m.Reason != nil {
+		l = len(*m.Reason)
+		n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -31863,6 +31878,39 @@ func (m *Wait) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.TurnMs = &v
+		case 14830:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Reason", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			s := string(dAtA[iNdEx:postIndex])
+			m.Reason = &s
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

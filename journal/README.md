@@ -103,7 +103,7 @@ Entries keep the words of their time. [words](words.md) translates them. The dev
 | [promises](promises.md) | beside a call that may refuse, a database promises its writes first, and applies them after the yes |
 | [short-holds](short-holds.md) | why a purchase on a short hold decides the commit |
 | [holds](holds.md) | why a hold that expires is not renewed, and its purchase waits before the commit |
-| [ending-promises](ending-promises.md) | five rules for how a promise ends; why late writes first stays; why nothing is prepared twice |
+| [ending-promises](ending-promises.md) | six rules for how a promise ends; why late writes first stays; why nothing is prepared twice |
 | [late-writes-first](late-writes-first.md) | two applies for a booking that reads and overwrites a row; how reports get past halves of promises |
 | [promises-in-the-line](promises-in-the-line.md) | what a follower does for its promises before its turn; folding beside triggers; a stronger oracle |
 

@@ -3,7 +3,7 @@
 ## The problem
 
 Models that tested 0.5.0 from outside found 41 bugs around [prepared promises](prepared-promises.md), and most needed no fault. A workflow committed on "ordered 500, charged 0". A replay made a charge, stopped, and told the operator to make it again.
-A design mapped each to one of eight rules. This page has the five that say how a promise ends. Rules B and C say what it locks.
+A design mapped each to one of eight rules. This page has the six that say how a promise ends. Rules B and C say what it locks.
 
 ## Which half goes first
 
@@ -40,6 +40,14 @@ The lane now makes the steps, with the receipt, whose key keeps a paused relay o
 The design had a replay roll back even a prepared transaction that the database still has. That gives up exact writes, with their serial ids, for `--inexact`. So a replay commits those, and if the late writes then fail, the reason lists only them.
 
 **3. A preparation or a takeover ends with one ordinary commit.** A PREPARE that somebody else has sent proves nothing of standbys, floors or slots. To rank promises by the time of their PREPARE would waste fewer near the limit, but that time is taken before others can see the transaction.
+
+**A. Follow real blockers.** A late write can wait for a parent row, a trigger's table or another promise's program, so no list of tables finds every deadlock. After half a second, one session of the pool rehearses the apply, and lets it wait for 100 ms.
+
+| option | verdict |
+| --- | --- |
+| add the parents to the list of tables | The next case would be a trigger's table, or a ring through two promises |
+| cancel every process on the path that waits for any prepared transaction | The design's. It also cancels one that waits for a call which is simply out, and the bystanders that a migration waits for |
+| **cancel only the nearest that wait for a promise whose apply has begun** | Chosen. The claims say which those are, whichever lane has them |
 
 **D. Ending needs only a name.** It needs no tool, no table and only membership in the owner's role. The design would also refuse a file that drops an open promise's tool. That is needless once the apply does not use it.
 

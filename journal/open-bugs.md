@@ -57,21 +57,12 @@ Each bug has a test that is expected to fail while the bug is on this page. To c
 
 ## Bookings that hang
 
-- [parent-row-deadlocks-a-booking](bugs/parent-row-deadlocks-a-booking.md): a booked order deadlocks on a parent row
-- [migration-of-a-parent-table-hangs-a-booking](bugs/migration-of-a-parent-table-hangs-a-booking.md): a booked order and another program deadlock for good
-- [two-bookings-deadlock-with-two-programs](bugs/two-bookings-deadlock-with-two-programs.md): two bookings and another program deadlock for ever
-- [plain-role-cannot-break-a-deadlock](bugs/plain-role-cannot-break-a-deadlock.md): with `migrations_drain`, the documented deadlock is never broken
 - [deciding-function-waits-for-its-promise](bugs/deciding-function-waits-for-its-promise.md): a deciding function waits for its own promise
 
 ## Leftover promises
 
 - [drain-never-ends-in-a-restored-dump](bugs/drain-never-ends-in-a-restored-dump.md): the documented migration hangs on a restored dump
 - [stopped-dev-leaves-locks-that-nothing-names](bugs/stopped-dev-leaves-locks-that-nothing-names.md): Ctrl-C of `sluice dev --config` strands a booking's locks
-
-## Turns of waiters
-
-- [waiters-stop-all-bookings](bugs/waiters-stop-all-bookings.md): one program's retries stop unrelated bookings
-- [an-orphan-stops-all-bookings](bugs/an-orphan-stops-all-bookings.md): requests behind one prepared transaction stop all prepared promises
 
 ## Slow lanes
 
@@ -100,5 +91,4 @@ Each bug has a test that is expected to fail while the bug is on this page. To c
 
 ## Operators' tools
 
-- [why-blames-a-carrier-that-has-answered](bugs/why-blames-a-carrier-that-has-answered.md): `sluice why` blames a carrier that has answered
 - [printed-sql-leaves-pins-unusable](bugs/printed-sql-leaves-pins-unusable.md): the printed SQL is incomplete

@@ -3,6 +3,7 @@
 package node_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -80,4 +81,20 @@ func TestAReplayRollsBackARefusedPromiseAndCommitsABookedOne(t *testing.T) {
 	c.replay("db").has("replayed", "2") // which would need --inexact if it had to make the invoice again
 	c.awaitInvoices("w 14.49")
 	c.want("5 0 0 0")
+}
+
+func TestAWorkflowSaysWhichProcessItsLateWriteWaitsFor(t *testing.T) {
+	c := startPromising(t)
+	answer := c.send(c.shipment("w", "7"))
+	other, err := c.db.Begin(t.Context())
+	must(t, err)
+	defer other.Rollback(t.Context())
+	_, err = other.Exec(t.Context(), "SELECT FROM counts FOR UPDATE")
+	must(t, err)
+	outcome := answer()
+	c.await("it names that process", func() bool {
+		return strings.Contains(c.curl("ListWorkflows", "{}").Get("workflows.0.waits.0.reason").Str, fmt.Sprint("waits for process ", other.Conn().PgConn().PID(), " "))
+	})
+	must(t, other.Rollback(t.Context()))
+	(<-outcome).has("outcome.state", "COMMITTED")
 }

@@ -210,6 +210,7 @@ func (m *Machine) describe(t *attempts.Attempt) *api.Workflow {
 			shown.Frontier = m.frontierOf(wait.Resource)
 		}
 		m.describeUnchainedQueue(wait, shown)
+		shown.Reason = m.intents.Delay(t)
 		w.Waits = append(w.Waits, shown)
 	}
 	return w

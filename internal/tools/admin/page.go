@@ -174,6 +174,9 @@ func (p *page) why(w *api.Workflow) {
 		p.row(wait.Resource, cmp.Or(wait.Holder, "(a service)"), cmp.Or(wait.Frontier, "-"), fmt.Sprint(duration(wait.ForMs), " ago"))
 	}
 	for _, wait := range w.Waits {
+		if wait.Reason != nil {
+			p.line("Its deciding call has been answered, and its writes wait: %s.", visible(wait.GetReason()))
+		}
 		if collection, _, _ := strings.Cut(wait.Resource, "/"); wait.GetQueueMs() >= longQueueMs {
 			p.line("The overwrites of %s take turns of %v, and their queue is %v long. If that keeps growing, and code makes them, set chains = true in [records.%s].",
 				wait.Resource, duration(wait.GetTurnMs()), duration(wait.GetQueueMs()), collection)

@@ -4089,6 +4089,7 @@ type Promise struct {
 	Guarded       bool                   `protobuf:"varint,7200,opt,name=guarded,proto3" json:"guarded,omitempty"`                    // the databases of its late writes list it in their guards
 	CalledUs      int64                  `protobuf:"varint,12600,opt,name=called_us,json=calledUs,proto3" json:"called_us,omitempty"` // from level 6: when its call entered the outbox
 	LateMade      bool                   `protobuf:"varint,13400,opt,name=late_made,json=lateMade,proto3" json:"late_made,omitempty"` // with Decider.late_first: the first of its two applies has been accepted
+	Delay         string                 `protobuf:"bytes,14830,opt,name=delay,proto3" json:"delay,omitempty"`                        // from level 7: why its second pass was last busy
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4184,6 +4185,13 @@ func (x *Promise) GetLateMade() bool {
 		return x.LateMade
 	}
 	return false
+}
+
+func (x *Promise) GetDelay() string {
+	if x != nil {
+		return x.Delay
+	}
+	return ""
 }
 
 // PhaseRow is an attempt that has waited for promises, and that new ones wait for in turn: see txn/intents/phases.go.
@@ -8016,7 +8024,7 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\apromise\x18\xa8\n" +
 	" \x01(\v2\x14.sluice.wire.PromiseR\apromise\x12!\n" +
 	"\voverwritten\x18\xbc7 \x03(\x06R\voverwritten\x12\x1d\n" +
-	"\twithdrawn\x18\xbd7 \x01(\bR\twithdrawn\"\x8b\x03\n" +
+	"\twithdrawn\x18\xbd7 \x01(\bR\twithdrawn\"\xa2\x03\n" +
 	"\aPromise\x120\n" +
 	"\x05stage\x18\x01 \x01(\x0e2\x1a.sluice.wire.Promise.StageR\x05stage\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x1d\n" +
@@ -8027,7 +8035,8 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\averdict\x18\x06 \x01(\v2\x14.sluice.wire.VerdictR\averdict\x12\x19\n" +
 	"\aguarded\x18\xa08 \x01(\bR\aguarded\x12\x1c\n" +
 	"\tcalled_us\x18\xb8b \x01(\x03R\bcalledUs\x12\x1c\n" +
-	"\tlate_made\x18\xd8h \x01(\bR\blateMade\"i\n" +
+	"\tlate_made\x18\xd8h \x01(\bR\blateMade\x12\x15\n" +
+	"\x05delay\x18\xees \x01(\tR\x05delay\"i\n" +
 	"\x05Stage\x12\r\n" +
 	"\tPROMISING\x10\x00\x12\v\n" +
 	"\aCALLING\x10\x01\x12\f\n" +

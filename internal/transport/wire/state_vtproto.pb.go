@@ -3937,6 +3937,17 @@ func (m *Promise) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Delay) > 0 {
+		i -= len(m.Delay)
+		copy(dAtA[i:], m.Delay)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Delay)))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0x9e
+		i--
+		dAtA[i] = 0xf2
+	}
 	if m.LateMade {
 		i--
 		if m.LateMade {
@@ -8757,6 +8768,10 @@ func (m *Promise) SizeVT() (n int) {
 	}
 	if m.LateMade {
 		n += 4
+	}
+	l = len(m.Delay)
+	if l > 0 {
+		n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -20004,6 +20019,38 @@ func (m *Promise) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.LateMade = bool(v != 0)
+		case 14830:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Delay", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Delay = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

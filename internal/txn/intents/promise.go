@@ -130,6 +130,9 @@ func (in *Table) Advance(t *attempts.Attempt, v *wire.Verdict, result []byte) (_
 	if final != nil {
 		return final, p.Result, true
 	}
+	if p.Delay = ""; next == p.Stage && in.keepsDelays() {
+		p.Delay = strings.Clone(v.Reason)
+	}
 	if next == p.Stage || p.Stage == wire.Promise_REMAKING {
 		p.DueUs = in.log.ClockUs + passRetryUs
 	}
@@ -384,6 +387,14 @@ func (in *Table) EndedPromises(asked *wire.PromiseList, lostApplies []uint64) *w
 		}
 	}
 	return ended
+}
+
+// Delay says why an attempt's second pass was last busy, or returns nil.
+func (in *Table) Delay(t *attempts.Attempt) *string {
+	if delay := in.rows.Get(t.Born).GetPromise().GetDelay(); delay != "" {
+		return new(strings.ToValidUTF8(strings.Clone(delay), "?"))
+	}
+	return nil
 }
 
 // DescribePromises counts those whose calls have left, and names the oldest.

@@ -87,7 +87,7 @@ func (d *Driver) CheckEarlySteps(ctx context.Context, c *catalog.Catalog) (obsta
 	if slots, _, err := d.books.Slots(asking); err == nil && slots == 0 { // Check reports an error
 		obstacles = append(obstacles, "services."+d.service.Name+": "+d.cannotPrepare())
 	}
-	return append(obstacles, d.checkLockedReads(ctx, c)...)
+	return slices.Concat(obstacles, d.checkMayCancel(asking), d.checkLockedReads(ctx, c))
 }
 
 func (d *Driver) checkGuardInstalled(ctx context.Context) []string {

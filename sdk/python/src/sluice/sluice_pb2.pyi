@@ -1592,20 +1592,22 @@ class Workflow(_message.Message):
     def __init__(self, workflow: _Optional[str] = ..., attempt: _Optional[int] = ..., worker: _Optional[str] = ..., timestamp: _Optional[int] = ..., age_ms: _Optional[int] = ..., sealed: bool = ..., repairs: _Optional[int] = ..., claims: _Optional[_Iterable[str]] = ..., waits: _Optional[_Iterable[_Union[Wait, _Mapping]]] = ..., approval: _Optional[_Union[Approval, _Mapping]] = ..., detached: bool = ...) -> None: ...
 
 class Wait(_message.Message):
-    __slots__ = ("resource", "holder", "for_ms", "frontier", "queue_ms", "turn_ms")
+    __slots__ = ("resource", "holder", "for_ms", "frontier", "queue_ms", "turn_ms", "reason")
     RESOURCE_FIELD_NUMBER: _ClassVar[int]
     HOLDER_FIELD_NUMBER: _ClassVar[int]
     FOR_MS_FIELD_NUMBER: _ClassVar[int]
     FRONTIER_FIELD_NUMBER: _ClassVar[int]
     QUEUE_MS_FIELD_NUMBER: _ClassVar[int]
     TURN_MS_FIELD_NUMBER: _ClassVar[int]
+    REASON_FIELD_NUMBER: _ClassVar[int]
     resource: str
     holder: str
     for_ms: int
     frontier: str
     queue_ms: int
     turn_ms: int
-    def __init__(self, resource: _Optional[str] = ..., holder: _Optional[str] = ..., for_ms: _Optional[int] = ..., frontier: _Optional[str] = ..., queue_ms: _Optional[int] = ..., turn_ms: _Optional[int] = ...) -> None: ...
+    reason: str
+    def __init__(self, resource: _Optional[str] = ..., holder: _Optional[str] = ..., for_ms: _Optional[int] = ..., frontier: _Optional[str] = ..., queue_ms: _Optional[int] = ..., turn_ms: _Optional[int] = ..., reason: _Optional[str] = ...) -> None: ...
 
 class ListOwedRequest(_message.Message):
     __slots__ = ("workflow",)

@@ -23,9 +23,10 @@ const (
 	// SpareSlots are left to the commits over several databases, which a promise's own second pass may be.
 	SpareSlots = 16
 
-	// A program that has waited for patience gets a turn. It may be waiting for a call in doubt, so the turn is short, and seldom repeated.
-	patience, turnLasts, turnEvery = 2 * time.Second, 10 * time.Second, time.Minute
-	lookEvery                      = 200 * time.Millisecond
+	// A program that has waited for patience gets a turn. It may be waiting for a call in doubt,
+	// so all turns together take only turnsLast of each turnsWindow.
+	patience, turnsLast, turnsWindow = 2 * time.Second, 10 * time.Second, time.Minute
+	lookEvery                        = 200 * time.Millisecond
 )
 
 // turns remembers since when each server process has been seen waiting. It waits for a row's holders one by one, so no one wait shows that.
@@ -33,32 +34,41 @@ type turns struct {
 	mu     sync.Mutex
 	since  map[int32]time.Time
 	looked time.Time
+
+	window   time.Time     // when its first turn began
+	spent    time.Duration // on turns since then
+	isOthers bool
 }
 
 // note takes those that wait now.
 func (t *turns) note(waiters []int32, now time.Time) {
-	since := make(map[int32]time.Time, len(waiters))
+	since, isOverdue := make(map[int32]time.Time, len(waiters)), false
 	for _, pid := range waiters {
 		first, known := t.since[pid]
-		if !known || now.Sub(t.looked) > turnLasts { // it may have waited twice
+		if !known || now.Sub(t.looked) > turnsLast { // it may have waited twice
 			first = now
 		}
-		since[pid] = first
+		since[pid], isOverdue = first, isOverdue || now.Sub(first) >= patience
 	}
-	t.since, t.looked = since, now
+	if t.isOthers {
+		t.spent += now.Sub(t.looked)
+	}
+	if isOverdue && now.Sub(t.window) >= turnsWindow {
+		t.window, t.spent = now, 0
+	}
+	t.since, t.looked, t.isOthers = since, now, isOverdue && t.spent < turnsLast
 }
 
-func (t *turns) isOthers(now time.Time) bool {
-	for _, first := range t.since {
-		if waited := now.Sub(first) - patience; waited >= 0 && waited%turnEvery < turnLasts {
-			return true
-		}
-	}
-	return false
-}
+// waitsSQL defines waits, which has each process that waits for one of this database's promises, with the name of that transaction.
+const waitsSQL = `locks AS MATERIALIZED (SELECT * FROM pg_locks),
+	held AS MATERIALIZED (SELECT gid, l.* FROM pg_prepared_xacts p JOIN locks own ON own.transactionid = p.transaction AND own.pid IS NULL
+		JOIN locks l ON l.virtualtransaction = own.virtualtransaction AND l.pid IS NULL
+		WHERE p.database = current_database() AND starts_with(gid, '` + namePrefix + `') AND EXISTS (SELECT FROM locks WHERE NOT granted)),
+	waits AS (SELECT w.pid, w.waitstart, gid FROM locks w
+		JOIN held h ON w.transactionid = h.transactionid OR (w.locktype, w.database, w.relation) = ('relation', h.database, h.relation)
+		WHERE CASE WHEN NOT w.granted THEN 0 = ANY (pg_blocking_pids(w.pid)) END)`
 
-const waitersSQL = `SELECT pid FROM pg_stat_activity WHERE CASE WHEN datname = current_database()
-	AND pid IN (SELECT pid FROM pg_locks WHERE NOT granted) THEN 0 = ANY (pg_blocking_pids(pid)) END`
+const waitersSQL = `WITH ` + waitsSQL + ` SELECT DISTINCT pid FROM waits`
 
 func (b *Books) isOthersTurn(ctx context.Context) (bool, error) {
 	b.turns.mu.Lock()
@@ -71,7 +81,7 @@ func (b *Books) isOthersTurn(ctx context.Context) (bool, error) {
 		}
 		b.turns.note(waiters, time.Now())
 	}
-	return b.turns.isOthers(time.Now()), nil
+	return b.turns.isOthers, nil
 }
 
 // Slots returns max_prepared_transactions, and how many of those a promise may still use.
@@ -101,37 +111,6 @@ func (b *Books) Admit(ctx context.Context) error {
 	othersTurn, err := b.isOthersTurn(ctx)
 	if othersTurn {
 		return ErrOthersTurn
-	}
-	return err
-}
-
-// deadlockedSQL lists the processes that have waited for the prepared transaction $1 for deadlock_timeout, if they, or any that
-// wait for them, have or want a lock on one of the tables $2 that is more than a reader's. Those that do so themselves go first. NULL stands for all tables.
-const deadlockedSQL = `WITH RECURSIVE locks AS MATERIALIZED (SELECT * FROM pg_locks),
-	held AS (SELECT l.* FROM pg_prepared_xacts p JOIN locks own ON own.transactionid = p.transaction AND own.pid IS NULL
-		JOIN locks l ON l.virtualtransaction = own.virtualtransaction AND l.pid IS NULL WHERE gid = $1),
-	chains (first, pid) AS (
-		SELECT w.pid, w.pid FROM locks w JOIN held h ON w.transactionid = h.transactionid OR (w.locktype, w.database, w.relation) = ('relation', h.database, h.relation)
-			WHERE NOT w.granted AND w.waitstart < clock_timestamp() - current_setting('deadlock_timeout')::interval AND 0 = ANY (pg_blocking_pids(w.pid))
-		UNION SELECT first, w.pid FROM chains c JOIN locks w ON NOT w.granted AND c.pid = ANY (pg_blocking_pids(w.pid)))
-	SELECT first FROM chains JOIN locks USING (pid) WHERE mode <> 'AccessShareLock'
-		AND database = (SELECT oid FROM pg_database WHERE datname = current_database())
-		AND ($2::text[] IS NULL OR EXISTS (SELECT FROM unnest($2) name WHERE to_regclass(name) = relation OR to_regclass(name) IN (SELECT pg_partition_ancestors(relation))))
-	GROUP BY first ORDER BY bool_or(first = pid) DESC FETCH FIRST ROW WITH TIES`
-
-// BreakDeadlock follows a busy try at a promise's late writes to some tables. It cancels the statement of each program that is in their way, and waits
-// for the promise's read locks. Those must outlast the late writes, and the call stands, so the promise cannot give way. Otherwise:
-//
-//	a program updates a late row, and then one that the promise has read     the late write waits for the program, and the program for the promise
-func (b *Books) BreakDeadlock(ctx context.Context, reads string, tables []string) error {
-	rows, _ := b.pool.Query(ctx, deadlockedSQL, reads, tables) // which keep the error
-	victims, err := pgx.CollectRows(rows, pgx.RowTo[int32])
-	for _, pid := range victims {
-		_, failure := b.pool.Exec(ctx, "SELECT sluice_guard.cancel_waiter($1)", pid)
-		if hasCode(failure, undefinedFunction, undefinedSchema) {
-			_, failure = b.pool.Exec(ctx, "SELECT pg_cancel_backend($1)", pid)
-		}
-		err = errors.Join(err, failure)
 	}
 	return err
 }
