@@ -58,7 +58,7 @@ func hotCommand() *cobra.Command {
 
 func abortCommand() *cobra.Command {
 	var reason string
-	cmd := adminCommand("abort ID", "Abort a workflow's open attempts, and fail it for good if it was submitted", 1,
+	cmd := adminCommand("abort ID", "End a workflow for good, with all of its attempts", 1,
 		func(ctx context.Context, o *admin.Operator, args []string) error {
 			return o.Abort(ctx, args[0], reason)
 		})

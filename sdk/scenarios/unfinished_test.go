@@ -102,7 +102,7 @@ func theSameInputsCommit(s stage) {
 func aReadAfterAnOperatorsAbort(s stage) {
 	j, f := s.begin()
 	f.call("charge", s.text(""))
-	s.operatorSees("aborted", "abort", s.name)
+	must(s.t, s.rig.Admin.AbortAttempt(s.rig.asOperator(s.t.Context()), s.name))
 	f.start(call("get", s.key()))
 	if e := f.next(f.owns); e.Event == "answered" { // or else the function was cancelled
 		equal(s.t, "the read", e.Answers[0].Error.Type, "aborted")

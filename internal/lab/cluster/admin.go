@@ -122,6 +122,21 @@ func (a *Admin) Outcome(ctx context.Context, workflow string) (*api.Outcome, err
 	})
 }
 
+// AbortAttempt aborts the one attempt of an id that the log has open. Unlike `sluice abort`, it leaves the id free.
+func (a *Admin) AbortAttempt(ctx context.Context, workflow string) error {
+	conn := a.gateways[len(a.gateways)-1]
+	list, err := api.NewAdminClient(conn).ListWorkflows(ctx, &api.ListWorkflowsRequest{Workflow: workflow}, grpc.WaitForReady(true))
+	if err != nil {
+		return err
+	}
+	if len(list.Workflows) != 1 {
+		return fmt.Errorf("%s has %d open attempts", workflow, len(list.Workflows))
+	}
+	request := &api.AbortRequest{Workflow: workflow, Attempt: list.Workflows[0].Attempt, Reason: "aborted by an operator"}
+	_, err = api.NewSluiceClient(conn).Abort(ctx, request)
+	return err
+}
+
 // Parked lists every effect that waits for an operator.
 func (a *Admin) Parked(ctx context.Context) ([]*api.Parked, error) {
 	var all []*api.Parked

@@ -121,61 +121,59 @@ func (o *Operator) openAttempts(ctx context.Context, id string) (*api.ListWorkfl
 	return o.admin.ListWorkflows(ctx, &api.ListWorkflowsRequest{Workflow: id, Limit: maxPage})
 }
 
-// Abort aborts every open attempt of a workflow, and fails its submission if it has one. It bars an id that has
-// neither. It is an error if the workflow commits first.
+// Abort ends a workflow for good. It aborts every attempt that the log has open. Then it fails the submission, or else bars the id,
+// since an attempt that has only read or held calls is known only to its gateway. It is an error if the workflow commits first.
 func (o *Operator) Abort(ctx context.Context, id, reason string) error {
 	list, err := o.openAttempts(ctx, id)
 	if err != nil {
 		return err
 	}
-	var missed error
 	for _, w := range list.Workflows {
 		outcome, err := o.sluice.Abort(ctx, &api.AbortRequest{Workflow: id, Attempt: w.Attempt, Reason: reason})
 		if err != nil {
 			return explainSlowAbort(w, err)
 		}
-		if err := o.show(outcome, func(p *page) { p.outcome(id, outcome) }); err != nil {
+		if err := o.showAbort(id, outcome, func(p *page) { p.outcome(id, outcome) }); err != nil {
 			return err
 		}
-		if outcome.State == api.Outcome_COMMITTED {
-			return fmt.Errorf("%q committed before it could be aborted", id)
-		}
-		if !strings.HasSuffix(outcome.Error.GetMessage(), fmt.Sprintf("%.256s", reason)) {
-			missed = fmt.Errorf("attempt %d of %q had ended for another reason, so its caller may try it again: repeat this command", w.Attempt, id)
-		}
 	}
+	wasOpen := len(list.Workflows) > 0
 	// A submission may have no attempt yet, or one that the log has not heard of, or one that has ended by itself since it was listed.
 	s, err := o.sluice.Steer(ctx, &api.SteerRequest{Workflow: id, Action: api.SteerRequest_CANCEL, Reason: reason, InBulk: true})
 	switch {
-	case status.Code(err) == codes.NotFound && len(list.Workflows) == 0:
-		return o.abortForGood(ctx, id, reason)
 	case status.Code(err) == codes.NotFound:
-		return missed
+		return o.bar(ctx, id, reason, wasOpen)
 	case s.GetState() == api.Submission_COMMITTED:
 		return fmt.Errorf("%q committed before it could be aborted", id)
-	case len(list.Workflows) == 0:
+	case !wasOpen:
 		return o.showSubmission(s, err)
 	}
 	return err
 }
 
-// abortForGood takes an id of which the log has nothing open. An attempt that has only read or held calls is known only to its gateway.
-func (o *Operator) abortForGood(ctx context.Context, id, reason string) error {
+// bar fails if another attempt has reached the log since the listing.
+func (o *Operator) bar(ctx context.Context, id, reason string, wasOpen bool) error {
 	outcome, err := o.sluice.Abort(ctx, &api.AbortRequest{Workflow: id, Reason: reason, ForGood: true})
 	if err != nil {
 		return err
 	}
-	err = o.show(outcome, func(p *page) {
-		if outcome.Attempt != math.MaxUint32 {
+	return o.showAbort(id, outcome, func(p *page) {
+		switch {
+		case outcome.Attempt != math.MaxUint32:
 			p.outcome(id, outcome)
-			return
+		case wasOpen:
+			p.line("%s is barred, so no other attempt of it can commit.", id)
+		default:
+			p.line("%s is barred, so no attempt of it can commit. The log had none open: if you expected one, check the id and the cluster.", id)
 		}
-		p.line("%s is barred, so no attempt of it can commit. The log had none open: if you expected one, check the id and the cluster.", id)
 	})
-	if err == nil && outcome.State == api.Outcome_COMMITTED {
-		return fmt.Errorf("%q committed before it could be aborted", id)
+}
+
+func (o *Operator) showAbort(id string, outcome *api.Outcome, render func(*page)) error {
+	if err := o.show(outcome, render); err != nil || outcome.State != api.Outcome_COMMITTED {
+		return err
 	}
-	return err
+	return fmt.Errorf("%q committed before it could be aborted", id)
 }
 
 // Tools lists the tools that workflows may call.

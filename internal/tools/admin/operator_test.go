@@ -36,6 +36,10 @@ func (g *gateway) Invoke(_ context.Context, method string, req, resp any, _ ...g
 		if r.Workflow != "" && r.Workflow != "w" {
 			method += " " + r.Workflow
 		}
+	case *api.AbortRequest:
+		if r.ForGood {
+			method = "Bar"
+		}
 	case *api.ListParkedRequest:
 		method = strings.TrimSpace(method + " " + r.HoldsUpWorkflow + " " + r.HoldsUpResource)
 	}
@@ -174,20 +178,29 @@ w aborted (attempt 0, REQUESTED): r
 			false, func(o op) error { return o.Abort(ctx, "w", "") }, `
 w committed at epoch 8, with the result null
 [{"workflow":"w","attempt":1,"stepless":false,"for_good":false}] "w" committed before it could be aborted`},
-		{"abort misses an attempt that is run directly", map[string]string{
+		{"abort bars an id that is run directly, whose caller may have another attempt", map[string]string{
 			"ListWorkflows": `workflows{workflow:"w" attempt:1}`, "Abort": `state:ABORTED error{code:LEASE_LOST message:"it is lost"}`, "Steer": "NOT_FOUND",
+			"Bar": `state:ABORTED attempt:4294967295 error{code:DENIED}`,
 		}, false, func(o op) error { return o.Abort(ctx, "w", "r") }, `
 w aborted (attempt 0, LEASE_LOST): it is lost
-[{"workflow":"w","attempt":1,"reason":"r","stepless":false,"for_good":false}] attempt 1 of "w" had ended for another reason, so its caller may try it again: repeat this command`},
+w is barred, so no other attempt of it can commit.
+[{"workflow":"w","attempt":1,"reason":"r","stepless":false,"for_good":false} {"workflow":"w","attempt":0,"reason":"r","stepless":false,"for_good":true}] <nil>`},
+		{"abort comes too late for a branch that the log did not list", map[string]string{
+			"ListWorkflows": `workflows{workflow:"w" attempt:1}`, "Abort": `state:ABORTED error{code:REQUESTED message:"r"}`, "Steer": "NOT_FOUND",
+			"Bar": `state:COMMITTED epoch:8`,
+		}, false, func(o op) error { return o.Abort(ctx, "w", "r") }, `
+w aborted (attempt 0, REQUESTED): r
+w committed at epoch 8, with the result null
+[{"workflow":"w","attempt":1,"reason":"r","stepless":false,"for_good":false} {"workflow":"w","attempt":0,"reason":"r","stepless":false,"for_good":true}] "w" committed before it could be aborted`},
 		{"abort fails a submission that has no attempt in the log", map[string]string{"Steer": `workflow:"w" state:FAILED outcome{state:ABORTED error{code:FAILED message:"cancelled: r"}}`},
 			false, func(o op) error { return o.Abort(ctx, "w", "r") }, `
 w has failed: cancelled: r
 [] <nil>`},
-		{"abort bars an id that has neither an attempt nor a submission", map[string]string{"Steer": "NOT_FOUND", "Abort": `state:ABORTED attempt:4294967295 error{code:DENIED message:"r"}`},
+		{"abort bars an id that has neither an attempt nor a submission", map[string]string{"Steer": "NOT_FOUND", "Bar": `state:ABORTED attempt:4294967295 error{code:DENIED message:"r"}`},
 			false, func(o op) error { return o.Abort(ctx, "w", "r") }, `
 w is barred, so no attempt of it can commit. The log had none open: if you expected one, check the id and the cluster.
 [{"workflow":"w","attempt":0,"reason":"r","stepless":false,"for_good":true}] <nil>`},
-		{"abort comes too late to bar an id", map[string]string{"Steer": "NOT_FOUND", "Abort": `state:COMMITTED epoch:8`},
+		{"abort comes too late to bar an id", map[string]string{"Steer": "NOT_FOUND", "Bar": `state:COMMITTED epoch:8`},
 			false, func(o op) error { return o.Abort(ctx, "w", "r") }, `
 w committed at epoch 8, with the result null
 [{"workflow":"w","attempt":0,"reason":"r","stepless":false,"for_good":true}] "w" committed before it could be aborted`},

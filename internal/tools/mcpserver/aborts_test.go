@@ -183,8 +183,7 @@ func TestPreviewDoesNotCallAnAbortedWorkflowOpenAfterItsIDWasBegunAgain(t *testi
 	s := startAskingShop(t)
 	s.call("charge", s.text("a"), statusOK)
 	first := object{"workflow": s.handle}
-	_, err := s.rig.Operate(t, "abort", s.name)
-	must(t, err)
+	must(t, s.rig.Admin.AbortAttempt(t.Context(), s.name))
 	s.call("begin", object{"id": s.name}, statusOpen)
 	s.call("charge", s.text("b"), statusOK)
 	second := object{"workflow": s.handle}
