@@ -120,6 +120,9 @@ func (a admin) Resolve(ctx context.Context, r *api.ResolveRequest) (*api.Resolve
 	if r.Action == api.ResolveRequest_REPLAY {
 		return a.replay(ctx, r)
 	}
+	if err := a.checkQuoted(ctx, r); err != nil {
+		return typed(&api.ResolveResponse{}, err)
+	}
 	if resolved, err := a.gateway.PrepareResolution(ctx, r); resolved || err != nil {
 		return typed(&api.ResolveResponse{}, err)
 	}
