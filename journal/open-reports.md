@@ -18,6 +18,15 @@ A fix whose entry records no attempt to break it has had none.
 
 `sluice sim --seed 28341633534729` does not settle. A submitted workflow with a hold is repaired after each approval, since its effects have changed. It gives up after four, and is tried again, 117 times. No rule of safety was broken. It was the one failure in 8,000 fresh seeds at 82cef556, and its cause has not been traced.
 
+## In the console
+
+A model saw each of these more than once, in Chromium.
+
+- The filter Aborted also lists failed workflows. After Back, the address and the form disagree.
+- A long reason makes the panel 12,000 px wide, or its heading 8,000 px tall. At 1280 px, "Cancel for good" is cut off. On a phone, the Effects column splits amounts across lines.
+- With no name given, the panel says "approved by" and no more. A run that paused for a question reads "left its gateway undecided". A release in doubt is green.
+- A viewer is offered Approve, and refused only after confirming. A schedule's next run is in the browser's time, with no label.
+
 ## In promises
 
 - At 100 bookings a second on 32 quiet cores, the ordinary shop built a backlog in two of three runs. With its agents in four processes it met its aim in three shorter runs, so [the load generator is the likely cause](prepared-promises.md#the-ordinary-shop-on-32-cores).

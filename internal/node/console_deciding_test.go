@@ -100,7 +100,7 @@ func TestTheConsoleShowsAndSteersASubmissionInEachState(t *testing.T) {
 	}
 
 	open(longID("later"), ",'delay_ms':604800000")
-	b.sees("#state", "Submitted as book, and waiting, due at", "needs a worker that offers book")
+	b.sees("#state", "Submitted as book, and waiting, due at", "needs a worker that offers book, and has a free slot")
 	b.click("#state [data-action=CANCEL]")
 	b.enter("#steer [name=reason]", "withdrawn")
 	b.sees("#outcome", "failed: cancelled: withdrawn")

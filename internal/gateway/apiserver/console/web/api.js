@@ -7,10 +7,11 @@ const refreshMs = 1000;
 
 const significantDigits = (number) => number.replace(/e.*|[-.]/gi, "").replace(/^0+|0+$/g, "");
 const isRounded = (value, source) => Math.abs(value) > Number.MAX_SAFE_INTEGER || significantDigits(source) !== significantDigits(String(value));
+const isRespelled = (value, source) => /\.\d*0$/.test(source) || (/e/.test(String(value)) && !/e/i.test(source));
 
-// exact keeps a number that a double would round, or cannot hold, such as one in an effect's arguments.
+// exact keeps a number that a double would round, respell, or cannot hold, such as one in an effect's arguments.
 const exact = (_, value, context) =>
-  typeof value === "number" && context && isRounded(value, context.source) ? JSON.rawJSON(context.source) : value;
+  typeof value === "number" && context && (isRounded(value, context.source) || isRespelled(value, context.source)) ? JSON.rawJSON(context.source) : value;
 
 export const parse = (text) => JSON.parse(text, exact);
 
@@ -19,6 +20,17 @@ function unanswered() {
 }
 
 let cluster = ""; // the first that has answered
+
+// An approver's token may read the approvals, and not the status. That is no trouble, and the page then shows nothing else.
+const mayRead = new Map();
+export const onlyApproves = () => mayRead.get("ListApprovals") === true && mayRead.get("GetStatus") === false;
+
+function noteRights(method, status) {
+  if (status === 200 || status === 403) mayRead.set(method, status === 200);
+  if (status === 401 || status === 403) $("sign-in").hidden = false;
+  if (status === 401) mayRead.clear();
+  document.body.classList.toggle("only-approvals", onlyApproves());
+}
 
 export async function call(method, request = {}) {
   const token = sessionStorage.getItem("token");
@@ -29,9 +41,9 @@ export async function call(method, request = {}) {
     signal: AbortSignal.timeout(timeoutMs),
   }).catch(unanswered);
   cluster ||= response.headers.get("Sluice-Cluster") ?? "";
-  if ([401, 403].includes(response.status) && token === sessionStorage.getItem("token")) $("sign-in").hidden = false;
+  if (token === sessionStorage.getItem("token")) noteRights(method, response.status);
   const body = await response.text().then(parse).catch(unanswered);
-  if (!response.ok) throw Object.assign(new Error(body.message), { code: body.code, unanswered: body.code === "UNAVAILABLE" });
+  if (!response.ok) throw Object.assign(new Error(body.message), { code: body.code, forbidden: response.status === 403, unanswered: body.code === "UNAVAILABLE" });
   return body;
 }
 
@@ -55,9 +67,10 @@ export function keep(refresh) {
       await refresh();
       troubles.delete(refresh);
     } catch (error) {
-      troubles.set(refresh, error.message);
+      troubles.set(refresh, error);
     }
-    const reasons = [...new Set(troubles.values())].join("; ");
+    const errors = [...troubles.values()].filter((error) => !(error.forbidden && onlyApproves()));
+    const reasons = [...new Set(errors.map((error) => error.message))].join("; ");
     $("trouble").textContent = reasons && `Not up to date: ${reasons}`;
     document.body.classList.toggle("stale", reasons !== "");
   };
@@ -75,6 +88,7 @@ export function keep(refresh) {
 $("sign-in").onsubmit = (event) => {
   event.preventDefault();
   sessionStorage.setItem("token", event.target.token.value.trim());
+  mayRead.clear();
   event.target.reset();
   event.target.hidden = true;
   $("sign-out").hidden = false;

@@ -1,6 +1,6 @@
 // Approvals. A preview is never cut short, since its digest stands for all of it.
 
-import { call, keep } from "./api.js";
+import { call, keep, onlyApproves } from "./api.js";
 import { decide, field, nameField } from "./dialog.js";
 import { pager } from "./pager.js";
 import { $, button, duration, html, json, link, person, span, table, visible } from "./view.js";
@@ -18,19 +18,29 @@ function describe(e) {
 let followed = null;
 const followMs = 60_000;
 
+// nextRequest looks among the later requests, whatever their page, and at each of the others only once.
+async function nextRequest(yes) {
+  for (;;) {
+    const { pending } = await call("ListApprovals", { after: yes.after, limit: pageSize });
+    const next = pending.find((a) => a.workflow === yes.workflow && a.digest !== yes.digest);
+    if (next || pending.length === 0) return next;
+    yes.after = pending.at(-1).position;
+  }
+}
+
 const pages = pager("approvals-count", pageSize, (a) => a.position, () => refresh());
 
 const refresh = keep(async () => {
   const { pending, decisions } = await call("ListApprovals", { after: pages.after(), limit: pageSize });
   const buttons = (a) => Object.entries(labels).map(([kind, label]) => button(label, { "data-kind": kind, "data-about": a.digest }, () => judge(a, kind, "")));
   if (!pages.shows(pending)) return;
-  $("approvals-panel").hidden = pending.length + decisions.length === 0;
+  $("approvals-panel").hidden = pending.length + decisions.length === 0 && !onlyApproves();
   table("approvals", ["Workflow", "Effects", "Waited", "Left", ""], pending.map((a) =>
     [link(a.workflow), a.preview.effects.map(describe), duration(a.age_ms), duration(a.left_ms), buttons(a)]), "Nothing waits for approval.");
   table("decisions", ["Answered", "By", "Decision", "Workflow", "Reason"], decisions.slice(0, 5).map((v) =>
     [new Date(v.wall_ms).toLocaleString(), person(v.by), span(v.kind, v.kind.toLowerCase()), link(v.workflow), span("long", v.reason ?? "")]));
-  const next = Date.now() < followed?.until && pending.find((a) => a.workflow === followed.workflow && a.digest !== followed.digest);
-  if (next && !document.querySelector("dialog")) judge(next, "APPROVE", " again, since its effects have changed");
+  const next = Date.now() < followed?.until && (await nextRequest(followed));
+  if (next && followed?.workflow === next.workflow && !document.querySelector("dialog")) judge(next, "APPROVE", " again, since its effects have changed");
 });
 
 // The dialog shows the preview whose digest it sends, whatever becomes of the list behind it.
@@ -42,9 +52,10 @@ function judge(approval, kind, remark) {
     body: [html("p", { class: "note" }, `Its calls: ${effects.map((e) => e.tool).join(", ")}`), ...effects.map(describe)],
     fields: [field(kind === "DENY" ? "The reason, which the workflow is told" : "A note, for the record", "reason", { maxlength: 250 }), nameField()],
     async act({ reason, by }) {
-      await call("Judge", { workflow, digest, kind, reason, by });
-      if (kind === "APPROVE") followed = { workflow, digest, until: Date.now() + followMs };
+      const { late } = await call("Judge", { workflow, digest, kind, reason, by });
+      if (kind === "APPROVE") followed = { workflow, digest, after: approval.position, until: Date.now() + followMs };
       refresh();
+      if (late) throw new Error(`That request had expired. Your yes is kept for a retry of ${visible(workflow)} with the same effects, which then asks nobody.`);
     },
   });
 }

@@ -14,6 +14,8 @@ const actions = {
   CANCEL: { verb: "Cancel for good", colour: "red", fields: () => [field("The reason, which its caller is told", "reason", { maxlength: 250 })] },
 };
 
+const keptYes = "If its effects have lately been approved, even after the request had expired, they go out with no new request.";
+
 const listens = (s) => s.awaited > 0 && !s.starts;
 const awaited = (s) => (s.after === "SIGNAL" ? "awaits a signal" : `awaits ${s.awaited} of its ${s.after.toLowerCase()}`);
 const note = (s) => (s.question ? span("long", "asks ", json(s.question.value ?? null)) : span("long", s.reason || (listens(s) ? awaited(s) : "")));
@@ -32,7 +34,7 @@ function steer(s, action) {
     refresh();
     if (action === "CANCEL" && now.state !== "FAILED") throw new Error(`It was not cancelled, and is ${now.state.toLowerCase()}.`);
   }
-  decide({ id: "steer", verb, colour, subject: visible(s.workflow), body: [note(s)], fields: fields(), act: action === "SIGNAL" ? signal : act });
+  decide({ id: "steer", verb, colour, subject: visible(s.workflow), body: [note(s), action === "RETRY" ? html("p", {}, keptYes) : ""], fields: fields(), act: action === "SIGNAL" ? signal : act });
 }
 
 const buttons = (s) => [listens(s) && s.after === "SIGNAL" && "SIGNAL", { PAUSED: "ANSWER", PARKED: "RETRY" }[s.state], "CANCEL"].filter(Boolean).map((action) =>
@@ -40,7 +42,7 @@ const buttons = (s) => [listens(s) && s.after === "SIGNAL" && "SIGNAL", { PAUSED
 
 export const describeSubmission = (s) =>
   [html("p", {}, `Submitted as ${s.name}, and `, state(s), ["ASLEEP", "WAITING"].includes(s.state) && s.due_ms > 0 ? `, due at ${clock(s.due_ms)}` : "",
-    s.state === "WAITING" ? `. It needs a worker that offers ${s.name}. ` : " ", ...buttons(s)), note(s)];
+    s.state === "WAITING" ? `. It needs a worker that offers ${s.name}, and has a free slot. ` : " ", ...buttons(s)), note(s)];
 
 const pages = pager("submissions-count", pageSize, (s) => s.position, () => refresh());
 
