@@ -82,7 +82,7 @@ After a restore of both databases from older dumps, a replay made all agree agai
 | what stopped or misled | what was mended |
 | --- | --- |
 | No page said how to make one wheel | `pip wheel` is in the guide to installing. It took 3 min 39 s on two cores |
-| The insert and the statement that stores the barcode were given the same resource, and the file was refused | The guide says that their first segments must differ |
+| The insert and the statement that stores the barcode were given the same resource, and the file was refused | The guide said that their first segments must differ, [which lost updates](bugs/advice-on-resources-loses-an-update.md) |
 | The guide's migration failed for want of a superuser | It names that, and `migrations_drain`. The error already did |
 | `sluice.sqlalchemy` could not be imported beside SQLAlchemy 2.1, which no longer brings `greenlet` | The guide names the extra, which no page did |
 | The worker's token of the operations page could offer no function or workflow | It has `--offers` |

@@ -35,14 +35,6 @@ Each bug has a test that is expected to fail while the bug is on this page. To c
 
 - [serializable-program-misses-a-booking](bugs/serializable-program-misses-a-booking.md): a SERIALIZABLE program closes an account that has a booked order
 
-## Advice on resources
-
-- [advice-on-resources-loses-an-update](bugs/advice-on-resources-loses-an-update.md): the advice of `tools check` loses an update
-
-## Aborts
-
-- [abort-misses-a-branch](bugs/abort-misses-a-branch.md): `sluice abort` succeeds, and another branch commits
-
 ## Reservations
 
 - [check-of-zero-holds-nothing](bugs/check-of-zero-holds-nothing.md): a check of `min = 0` reserves nothing

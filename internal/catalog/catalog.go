@@ -284,6 +284,7 @@ type Tool struct {
 	sparesRecords  bool   // its statement neither reads nor changes a collection of documents
 	readsDocuments string // see noteDocumentsRead
 
+	impliesOrder     bool   // its order comes from its resources: see laneorder.go
 	termsIfUnordered uint64 // what Terms would be if it had no rival
 }
 

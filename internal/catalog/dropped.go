@@ -51,7 +51,8 @@ func (c *Catalog) overtakes(old *wire.DroppedTool) bool {
 	if c.holdsBack(old.Name) {
 		now := c.Tools[old.Name].asDropped()
 		losesResource := slices.ContainsFunc(old.Resources, func(resource uint64) bool { return !slices.Contains(now.Resources, resource) })
-		return losesResource || old.Order != 0 && old.Order != now.Order || now.Ordered && !old.Ordered && len(old.Resources) > 0
+		needsOrder := old.Order != 0 || c.Tools[old.Name].impliesOrder && !old.InLane
+		return losesResource || needsOrder && old.Order != now.Order || now.Ordered && !old.Ordered && len(old.Resources) > 0
 	}
 	for _, tool := range c.Tools {
 		queues := tool.Ordered && old.Ordered || tool.InLane() && old.InLane && tool.Service.Name == old.Service

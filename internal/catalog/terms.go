@@ -90,6 +90,9 @@ func (c *Catalog) digestTermsOf(file *table, withStatements bool) {
 		}
 		own[tool] = digest(name, terms, tool.Dedupe, tool.Ordered, tool.Service.terms)
 		tool.termsIfUnordered = digest(name, terms, tool.Dedupe, false, tool.Service.terms)
+		if tool.impliesOrder && !tool.InLane() { // a statement would not wait for what is owed under another key, or none
+			own[tool], tool.termsIfUnordered = digest(own[tool], *tool.order), digest(tool.termsIfUnordered, *tool.order)
+		}
 	})
 	for tool, terms := range own {
 		tool.Terms = digest(terms, own[tool.Hold])
@@ -190,6 +193,9 @@ func (t *Tool) overtakes(earlier *Tool) bool {
 		return false
 	}
 	losesOrder := earlier.order != nil && (t.order == nil || digest(*t.order) != digest(*earlier.order))
+	if earlier.impliesOrder && earlier.InLane() { // nothing is owed through it, and its intents lock their resources
+		losesOrder = false
+	}
 	return losesOrder || t.Ordered && !earlier.Ordered && len(earlier.resources) > 0
 }
 

@@ -78,6 +78,31 @@ func (t *Text) Leading() []string {
 	return segments
 }
 
+// Depth returns how many path segments come before any hole that may fill several.
+func (t *Text) Depth() (depth int) {
+	for i, literal := range t.literals {
+		depth += strings.Count(literal, "/")
+		if i < len(t.holes) && t.holes[i].slashes {
+			return depth
+		}
+	}
+	return depth + 1
+}
+
+// Start returns the template of its first segments, whose number is from 1 to its Depth.
+func (t *Text) Start(segments int) *Text {
+	start := &Text{}
+	for i, literal := range t.literals {
+		parts := strings.Split(literal, "/")
+		start.literals = append(start.literals, strings.Join(parts[:min(len(parts), segments)], "/"))
+		if segments -= len(parts) - 1; segments <= 0 || i == len(t.holes) {
+			break
+		}
+		start.holes = append(start.holes, t.holes[i])
+	}
+	return start
+}
+
 // Plain fills each hole with its value's text, or with JSON for anything but a string.
 func (t *Text) Plain(values *Values) (string, error) {
 	return t.render(values, func(_ Hole, value gjson.Result) (string, error) { return plain(value), nil })
