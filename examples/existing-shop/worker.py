@@ -49,7 +49,7 @@ async def ship(tx: sluice.AsyncTx, customer: str, currency: str, lines: dict[str
     await tx.call("post_entry", entry)
 
     tracking = (await tx.call("book", {"order": number, "zip": zip})).ref("tracking")
-    await tx.call("store_tracking", {"order": number, "tracking": tracking})
+    await tx.call("store_tracking", {"order": number, "request_id": tx.id, "tracking": tracking})
     await tx.call("send_mail", {"to": f"{customer}@example.com", "text": f"Order {number}, tracking {tracking}"})
     return number
 
