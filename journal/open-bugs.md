@@ -3,6 +3,19 @@
 Each cause has a line among [the README's known issues](../README.md#known-issues), which also link to a few single bugs. The worst come first.
 Each bug has a test that is expected to fail while the bug is on this page. To close a bug, delete its line here. With a cause's last bug, delete its heading and its line in the README.
 
+## Unnoticed losses
+
+- [restored-schema-loses-commits-unnamed](bugs/restored-schema-loses-commits-unnamed.md): a restore of the user's own schema loses commits unnoticed
+- [renamed-cluster-forgets-lost-commits](bugs/renamed-cluster-forgets-lost-commits.md): a backup that is restored under a new name forgets lost commits
+- [restore-returns-to-a-retired-database](bugs/restore-returns-to-a-retired-database.md): after a restore, orders are confirmed into a database that has been replaced
+
+## Restores under way
+
+- [clean-restore-confirms-a-second-sale](bugs/clean-restore-confirms-a-second-sale.md): a seat is sold twice while a restore drops its index
+- [clean-restore-fails-orders-for-good](bugs/clean-restore-fails-orders-for-good.md): orders fail for good while a restore drops their table's key
+- [sound-restore-parks-every-commit](bugs/sound-restore-parks-every-commit.md): a sound dump's restore parks every commit as lost
+- [order-breaks-a-restore](bugs/order-breaks-a-restore.md): one order makes a restore into an empty database fail
+
 ## Deploys
 
 - [deploy-empties-a-charges-result](bugs/deploy-empties-a-charges-result.md): after a deploy, a refund is sent with an empty id
@@ -13,6 +26,11 @@ Each bug has a test that is expected to fail while the bug is on this page. To c
 ## Validators of undos
 
 - [undo-runs-the-calls-validator](bugs/undo-runs-the-calls-validator.md): an undo runs its call's validators again
+
+## Added arguments
+
+- [dropped-argument-freezes-a-function](bugs/dropped-argument-freezes-a-function.md): a rolled-back worker keeps the newer release's `repeat`
+- [rollback-strands-a-refund](bugs/rollback-strands-a-refund.md): after a rollback, refunds wait for the withdrawn release
 
 ## Fractions
 
@@ -34,6 +52,10 @@ Each bug has a test that is expected to fail while the bug is on this page. To c
 ## Old snapshots
 
 - [serializable-program-misses-a-booking](bugs/serializable-program-misses-a-booking.md): a SERIALIZABLE program closes an account that has a booked order
+
+## Large decimals
+
+- [decimal-credit-is-refused-within-its-column](bugs/decimal-credit-is-refused-within-its-column.md): a credit that fits its column is refused as out of bounds
 
 ## Reservations
 
@@ -63,6 +85,10 @@ Each bug has a test that is expected to fail while the bug is on this page. To c
 - [bulk-update-stalls-the-lane](bugs/bulk-update-stalls-the-lane.md): orders for free rows wait for seconds beside a bulk update
 - [read-row-starves-its-writer](bugs/read-row-starves-its-writer.md): another program waits about 4 s to update a row that all orders read
 
+## Crowded databases
+
+- [full-server-takes-the-lanes-session](bugs/full-server-takes-the-lanes-session.md): a full server takes a quiet lane's last session
+
 ## Starting work
 
 - [full-backlog-never-drains](bugs/full-backlog-never-drains.md): a full backlog never drains
@@ -84,3 +110,6 @@ Each bug has a test that is expected to fail while the bug is on this page. To c
 ## Operators' tools
 
 - [printed-sql-leaves-pins-unusable](bugs/printed-sql-leaves-pins-unusable.md): the printed SQL is incomplete
+- [lost-order-hides-its-id](bugs/lost-order-hides-its-id.md): no command shows the id that a lost order drew
+- [new-home-does-not-mend-short-disks](bugs/new-home-does-not-mend-short-disks.md): the advice to add a home does not mend short disks
+- [printed-sql-grants-no-execute](bugs/printed-sql-grants-no-execute.md): the printed SQL grants no `EXECUTE`

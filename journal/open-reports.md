@@ -10,13 +10,8 @@ A fix whose entry records no attempt to break it has had none.
 | --- | --- |
 | over 50,000 due timers of one key | By reading, they [delay the other keys' timers](turns.md), since the shelf's index is by name |
 | a lane with many prepared promises | Each pass that cannot fold takes the lane for dozens of round trips, and so do the intents in its batch. On crowded cores, with links of 3 ms, [commits of direct workflows followed a failover](bugs/direct-work-waits-after-a-failover.md) only after up to 18 s, beside other faults |
-| a 17th key that 429s have slowed | Its seal holds up younger seals at its service, since a service has [16 queues of keys](bugs/one-key-delays-the-others.md) |
 | a leader whose machine is filled by leading alone | In a script, each burst after 10 s of calm [moves the lead](outpaced-leader.md). It costs only time |
 | a backlog of a million, without chains | It had not drained after 600 s. Its last 130 s had at most 300 commits a second, probably the queues of its popular rows |
-
-## In the simulator
-
-`sluice sim --seed 28341633534729` does not settle. A submitted workflow with a hold is repaired after each approval, since its effects have changed. It gives up after four, and is tried again, 117 times. No rule of safety was broken. It was the one failure in 8,000 fresh seeds at 82cef556, and its cause has not been traced.
 
 ## In the console
 

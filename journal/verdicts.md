@@ -525,4 +525,4 @@ Of 405 promises, 68 were broken, 317 held and 20 are not tried. A verdict is of 
 The same rules ran once more on the code of 82cef556, with the seed 388753 and a minute of faults in each trial, on 24 otherwise idle cores. Whoever made the last fixes started this run.
 `rush`, `rush_failover`, `lost_commits`, `shipments_lost_prepared` and `survivor` all passed: 88,508 workflows, 71 faults and no violation. No other trial ran on that commit.
 
-Of 8,000 fresh seeds there, [one did not settle](open-reports.md#in-the-simulator). Another 10,000 had passed some fixes earlier. The 100,000 that were planned have not been run, and nor has an hour of the real day.
+Of 8,000 fresh seeds there, [one did not settle](bugs/approvals-alternate-for-ever.md). Another 10,000 had passed some fixes earlier. The 100,000 that were planned have not been run, and nor has an hour of the real day.

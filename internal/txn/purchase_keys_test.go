@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"sluice/api"
+	"sluice/internal/lab/knownbug"
 	"sluice/internal/transport/wire"
 )
 
@@ -55,7 +56,8 @@ func TestASlowedKeysSealsGoOnInTheirOrderWhileOtherKeysOwePurchases(t *testing.T
 	})
 }
 
-func TestOnlyAFewSlowedKeysHaveQueuesAndTheNextTakesOneThatEmpties(t *testing.T) {
+// withTooManySlowedKeys has seals wait for one slowed key more than may have a queue.
+func withTooManySlowedKeys(t *testing.T) *world {
 	w := newWorld(t)
 	w.keepsTwin = true
 	w.step("limit seat rate=100 concurrency=1000 backlog=10000")
@@ -73,6 +75,20 @@ func TestOnlyAFewSlowedKeysHaveQueuesAndTheNextTakesOneThatEmpties(t *testing.T)
 		}
 	}
 	w.keepsTwin = false
+	return w
+}
+
+func TestASealDoesNotWaitBehindAnyNumberOfSlowedKeys(t *testing.T) {
+	if knownbug.Open(t, "seventeenth-key-delays-the-others", "the quiet key's seal waits") {
+		return
+	}
+	if got := buyUnder(withTooManySlowedKeys(t), "quiet", 99); !strings.Contains(got, "quiet: committed") {
+		t.Errorf("the quiet key's seal waits:\n%s", got)
+	}
+}
+
+func TestOnlyAFewSlowedKeysHaveQueuesAndTheNextTakesOneThatEmpties(t *testing.T) {
+	w := withTooManySlowedKeys(t)
 	if queues := slices.Collect(w.machine.claims.ServiceQueuesFrom(keyQueuesOf("seat"))); len(queues) != maxKeyQueues {
 		t.Fatalf("%d keys have queues", len(queues))
 	}

@@ -22,6 +22,16 @@ func TestApprovalsInSeriesSettleThoughRequestsExpire(t *testing.T) {
 	}
 }
 
+// Any change of behaviour can send the seed another way, so a pass proves nothing.
+func TestAnApprovedWorkflowSettlesThoughItsStoreCorrectsItsRead(t *testing.T) {
+	if knownbug.Sometimes(t, "approvals-alternate-for-ever", "after the storm, it has not settled") {
+		return
+	}
+	if r := runScenario(28341633534729, nil, nil); r.Failure != "" {
+		t.Fatal(r.Failure)
+	}
+}
+
 func TestSeedsWithAttendedRequestsAndLateYeses(t *testing.T) {
 	t.Parallel()
 	play(t, seedsFrom(FirstSeedWithSearches, 30), func(p *plan) {

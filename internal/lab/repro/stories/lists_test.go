@@ -6,6 +6,8 @@ package stories
 var racy = []string{
 	"bought-seat-is-parked-as-refused",
 	"branches-swap-a-pure-steps-results",
+	"full-server-takes-the-lanes-session",
+	"large-workflow-deposes-every-leader",
 	"one-401-spends-the-token-quota",
 	"purchase-waits-behind-its-own-writes",
 	"refusal-after-a-credit-collapses",
