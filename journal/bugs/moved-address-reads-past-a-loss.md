@@ -10,4 +10,4 @@
 
 **Test.** `TestNoSessionIsUsedOnAnotherServicesDatabase`. The slow story `slow/lane/moved_address_reads_past_a_loss.py`.
 
-**Cost.** With several databases, one more round trip for each new session, and one query a second. No session opens while `sluice_progress` is locked against readers. A request no longer looks anything up.
+**Cost.** With several databases, one more round trip for each new session, and one query a second. While `sluice_progress` is locked against readers, only the sessions that end promises can open, since a restore may be waiting for one. A request no longer looks anything up.

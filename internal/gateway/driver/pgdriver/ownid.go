@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgxpool"
 
 	"sluice/internal/gateway/driver"
 )
@@ -34,10 +35,23 @@ func (p *primary) admitID(ctx context.Context, conn *pgconn.PgConn) error {
 	read := readID(&id)
 	read.parseAgain = true
 	patience := query{sql: "SELECT pg_catalog.set_config('lock_timeout', $1, true)", params: texts(milliseconds(poolLockTimeout)), parseAgain: true}
-	if _, err := exchange(ctx, conn, patience, read); err != nil && !hasCode(err, undefinedTable) {
-		return err
+	_, err := exchange(ctx, conn, patience, read)
+	if err == nil || hasCode(err, undefinedTable) || hasCode(err, lockNotAvailable) && preparedOn(conn).keepsBooks {
+		return p.checkID(ctx, id)
 	}
-	return p.checkID(ctx, id)
+	return err
+}
+
+// configForBooks is for the sessions that end promises' prepared transactions. They show a run nothing, and open even if the id is locked. Otherwise:
+//
+//	a restore has locked sluice_progress, and waits for a prepared transaction     no session can open to end that
+func configForBooks(pool *pgxpool.Config) *pgxpool.Config {
+	config, admit := pool.Copy(), pool.ConnConfig.ValidateConnect
+	config.ConnConfig.ValidateConnect = func(ctx context.Context, conn *pgconn.PgConn) error {
+		preparedOn(conn).keepsBooks = true
+		return admit(ctx, conn)
+	}
+	return config
 }
 
 // checkID ends all sessions if a database has another service's id. They may have opened before it had any.

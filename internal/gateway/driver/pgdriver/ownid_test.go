@@ -55,3 +55,16 @@ func TestNoSessionIsUsedOnAnotherServicesDatabase(t *testing.T) {
 		})
 	}
 }
+
+func TestAPromiseCanBeEndedWhileTheIDIsLocked(t *testing.T) {
+	runAll(t, map[string]func(*lab){"by a new gateway": func(l *lab) {
+		l.start(stockSchema, stockConfig)
+		l.prepare("accepted", 1, l.add("stock/a", 1))
+		l.outsider("LOCK sluice_progress")
+		l.open()
+		l.driver.KeepOff(func(context.Context, uint64) (string, error) { return "", nil })
+		_, _, err := l.driver.ReleasePromises(l.Context(), 0)
+		l.must(err)
+		l.want(preparedKinds, "")
+	}})
+}
