@@ -13,6 +13,14 @@ A fix whose entry records no attempt to break it has had none.
 | a leader whose machine is filled by leading alone | In a script, each burst after 10 s of calm [moves the lead](outpaced-leader.md). It costs only time |
 | a backlog of a million, without chains | It had not drained after 600 s. Its last 130 s had at most 300 commits a second, probably the queues of its popular rows |
 
+## Beside standbys
+
+| name | what is reported |
+| --- | --- |
+| hidden-standby-loses-commits | A standby that `url` does not list is [seen only by counting](asking-standbys.md), so a cascade hides it, and it is missed while it does not stream. Its promotion loses confirmed commits, which are then named as lost |
+| sync-setting-confirms-too-soon | Behind a name that moves, Sluice trusts `synchronous_standby_names`. If a failover manager empties that, or another client matches `*`, a commit is confirmed that the standby lacks |
+| old-primary-is-read | Until its next heartbeat, a gateway that cannot see a promotion may [read the old primary](old-primaries.md), or send it a statement, which is later named as lost |
+
 ## In the console
 
 A model saw each of these more than once, in Chromium.
