@@ -66,3 +66,7 @@ On PostgreSQL 18 and four shared cores, with calls of 0.5 s:
 | a workflow on a note, while an order's take is blocked for 8 s | 0.1 s | 0.1 s |
 
 A prepared promise makes one more commit and one more look in each database. While a late write is blocked or parked, SQL and the users of that promise's tables wait, and so do new promises with SQL.
+
+`refusing-carrier.toml` overloaded that host both before and after, with 40,120 and 40,640 commits in its first minute. So what the rules add to its median wait has not been measured.
+
+Six promises that 0.5.0 or a mixed cluster had prepared were kept open through a rolling upgrade, and two were released meanwhile. Each ended once, before or after `upgrade finish`.

@@ -98,3 +98,29 @@ func TestAWorkflowSaysWhichProcessItsLateWriteWaitsFor(t *testing.T) {
 	must(t, other.Rollback(t.Context()))
 	(<-outcome).has("outcome.state", "COMMITTED")
 }
+
+func TestAPromiseThatOneDatabaseHasLostIsMadeInAll(t *testing.T) {
+	t.Parallel()
+	for _, call := range [][2]string{{"customer", "{'key':'a'}"}, {"amend", "{'key':'a','value':{'open':false}}"}} {
+		t.Run(call[0], func(t *testing.T) {
+			c := preparePromising(t, ownURL).addInvoices(true)
+			crm := c.db.Another(t)
+			crm.Run(t, "CREATE TABLE customers (k text PRIMARY KEY, open boolean); INSERT INTO customers VALUES ('a', true)")
+			c.text += "[services.crm]\ndriver = 'postgres'\nurl = '" + crm.URL + "'" + customersConfig +
+				"[tools.amend]\nrecords = 'customers'\nop = 'put'\nkey = '{key}'\nvalue = 'value'\n"
+			c.configure()
+			c.launch(replica.Config{Found: true}, vfs.NewMem())
+			w := c.begin("w")
+			w.call(call[0], call[1]).has("answer.kind", "OK")
+			answer := c.send(c.invoiceAndBook(w, "7"))
+			crm.Run(t, "ROLLBACK PREPARED '"+crm.Text(t, listPrepared+" WHERE database = current_database()")+"'")
+			(<-answer()).has("outcome.state", "COMMITTED")
+			c.awaitInvoices("w 14.49")
+			c.want("7 0 0 0")
+			c.awaitNothingPrepared()
+			if closed := crm.Text(t, "SELECT count(*) FROM customers WHERE NOT open") == "1"; closed != (call[0] == "amend") {
+				t.Fatalf("the customer is closed: %v", closed)
+			}
+		})
+	}
+}
