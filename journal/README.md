@@ -104,6 +104,8 @@ Entries keep the words of their time. [words](words.md) translates them. The dev
 | [short-holds](short-holds.md) | why a purchase on a short hold decides the commit |
 | [holds](holds.md) | why a hold that expires is not renewed, and its purchase waits before the commit |
 | [ending-promises](ending-promises.md) | six rules for how a promise ends; why late writes first stays; why nothing is prepared twice |
+| [ending-promises](ending-promises.md) | five rules for how a promise ends; why late writes first stays; why nothing is prepared twice |
+| [locking-what-was-read](locking-what-was-read.md) | why a booking locks the table of an absent row; when a bound may be late; the trigger on `held` |
 | [late-writes-first](late-writes-first.md) | two applies for a booking that reads and overwrites a row; how reports get past halves of promises |
 | [promises-in-the-line](promises-in-the-line.md) | what a follower does for its promises before its turn; folding beside triggers; a stronger oracle |
 

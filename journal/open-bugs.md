@@ -39,16 +39,6 @@ Each bug has a test that is expected to fail while the bug is on this page. To c
 - [floats-mark-reaches-a-customer](bugs/floats-mark-reaches-a-customer.md): a mail says "19.99e0"
 - [tiny-decimals-and-thresholds](bugs/tiny-decimals-and-thresholds.md): a small decimal is sent with an exponent
 
-## Unlocked reads
-
-- [absent-get-misses-a-statement](bugs/absent-get-misses-a-statement.md): an order is both shipped and cancelled
-- [read-record-is-not-locked](bugs/read-record-is-not-locked.md): a promise does not lock a record that it has read
-- [joint-commit-frees-a-record](bugs/joint-commit-frees-a-record.md): records in PostgreSQL get no read locks
-- [promise-misses-a-caught-block](bugs/promise-misses-a-caught-block.md): a read's table stays unlocked
-- [promise-does-not-lock-under-a-policy](bugs/promise-does-not-lock-under-a-policy.md): a read's row stays unlocked
-- [absent-row-is-not-kept](bugs/absent-row-is-not-kept.md): a row that a booking found absent is not locked
-- [checked-row-is-freed-early](bugs/checked-row-is-freed-early.md): a row that a booking only checks is freed early
-
 ## Old snapshots
 
 - [serializable-program-misses-a-booking](bugs/serializable-program-misses-a-booking.md): a SERIALIZABLE program closes an account that has a booked order
@@ -56,11 +46,6 @@ Each bug has a test that is expected to fail while the bug is on this page. To c
 ## Large decimals
 
 - [decimal-credit-is-refused-within-its-column](bugs/decimal-credit-is-refused-within-its-column.md): a credit that fits its column is refused as out of bounds
-
-## Reservations
-
-- [check-of-zero-holds-nothing](bugs/check-of-zero-holds-nothing.md): a check of `min = 0` reserves nothing
-- [another-program-can-overwrite-held](bugs/another-program-can-overwrite-held.md): any program can overwrite `held`
 
 ## Quotes
 
@@ -109,7 +94,6 @@ Each bug has a test that is expected to fail while the bug is on this page. To c
 
 ## Operators' tools
 
-- [printed-sql-leaves-pins-unusable](bugs/printed-sql-leaves-pins-unusable.md): the printed SQL is incomplete
 - [lost-order-hides-its-id](bugs/lost-order-hides-its-id.md): no command shows the id that a lost order drew
 - [new-home-does-not-mend-short-disks](bugs/new-home-does-not-mend-short-disks.md): the advice to add a home does not mend short disks
 - [printed-sql-grants-no-execute](bugs/printed-sql-grants-no-execute.md): the printed SQL grants no `EXECUTE`

@@ -224,7 +224,7 @@ type Tool struct {
 	Records *Records // nil for an opaque tool
 	// Searches is the collection in which it finds records, or nil.
 	Searches *Records
-	// ScansDocuments is true for the statement behind a search, whose table only Sluice writes.
+	// ScansDocuments is true for the statement behind a search.
 	ScansDocuments bool
 	// Unlisted says that it came with a collection of documents, or is a draw. It is for code, and no model is shown it.
 	Unlisted bool

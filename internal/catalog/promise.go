@@ -108,7 +108,10 @@ func (r *Records) WriteReservation(ops []*wire.Op) wire.Reservation {
 }
 
 // OthersMayWrite is false for a collection of a database that the log's locks keep by themselves.
-func (r *Records) OthersMayWrite() bool { return !r.Documents && !r.Promising.SoleWriter }
+func (r *Records) OthersMayWrite() bool { return !r.Embedded() && !r.Promising.SoleWriter }
+
+// OthersMayInsert is OthersMayWrite for a row that is absent.
+func (r *Records) OthersMayInsert() bool { return r.OthersMayWrite() && !r.Promising.OwnKeys }
 
 // findReadCollections notes the collections whose tables each SQL read names. A promise keeps those whole, whatever the
 // read's resources, since a write of a record is known only by its key. Otherwise, with a limit of one order for each customer:

@@ -203,3 +203,37 @@ func TestAPromiseThatMayNotifyInTwoDatabasesFailsBeforeItsCall(t *testing.T) {
 		}
 	}
 }
+
+// Its table's lock would otherwise meet another promise's late write, and two such promises could each wait for the other.
+func TestAWriterWaitsForAPromiseThatHasFoundNoRowInItsTable(t *testing.T) {
+	c := startPromising(t)
+	reader, writer, written := c.begin("reader"), c.begin("writer"), make(chan response, 1)
+	reader.call("look", "{'key':'none'}").has("answer.kind", "OK")
+	reader.call("ship", "{'key':'7'}")
+	answer := c.send(reader)
+	writer.call("pick", "{'key':'a','n':3}").has("answer.kind", "OK")
+	go func() { written <- writer.commit() }()
+	c.await("the writer waits", func() bool {
+		if len(written) > 0 {
+			t.Fatalf("the writer has passed the call: %s", (<-written).Raw)
+		}
+		return strings.Contains(c.curl("ListWorkflows", "{'workflow':'writer'}").Raw, "(tables)/db/counts")
+	})
+	(<-answer()).has("outcome.state", "COMMITTED")
+	(<-written).has("outcome.state", "COMMITTED")
+}
+
+func TestAPromiseLocksADocumentThatItHasRead(t *testing.T) {
+	c := preparePromising(t, ownURL)
+	c.text = strings.Replace(c.text, "[runtime]\n", "[runtime]\nrecords = 'db'\n", 1) + "[records.people]\n"
+	c.configure()
+	c.launch(replica.Config{Found: true}, vfs.NewMem())
+	c.once("open", "people.put", "{'key':'ann','value':'open'}")
+	w := c.shipment("first", "7")
+	w.call("people.get", "{'key':'ann'}").has("answer.kind", "OK")
+	answer := c.send(w)
+	if free := c.db.Text(t, "SELECT count(*) FROM (SELECT FROM records_people FOR NO KEY UPDATE SKIP LOCKED) free"); free != "0" {
+		t.Fatal("another program could change it during the call")
+	}
+	(<-answer()).has("outcome.state", "COMMITTED")
+}

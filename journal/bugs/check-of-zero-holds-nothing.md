@@ -1,11 +1,13 @@
 # check-of-zero-holds-nothing: a check of `min = 0` reserves nothing
 
-**Open.** Found at 0693ddee by a model that tested bookings beside PostgreSQL from outside.
+**Fixed.** Found at 0693ddee by a model that tested bookings beside PostgreSQL from outside.
 
 **How it showed.** A check of `min = 0` holds no units. Another workflow or program overdraws the account during the call. The booking stands, and its order is parked.
 
 **Cause.** `pgdriver/promise.go` holds 0, and `pgdriver/held.go` binds only rows that hold more.
 
-**A fix to try.** Make a bounded step early unless a constraint keeps its bound.
+**Fix.** A minimum that holds no units is late only if a check of the whole table keeps it. Otherwise the first pass says so, and the gateway seals again with that collection early. See [locking what was read](../locking-what-was-read.md).
 
-**Test.** The slow story `slow/bookings/check_of_zero_holds_nothing.py`.
+**Test.** `TestABoundIsLateOnlyWhileAConstraintKeepsIt`, and the slow story `slow/bookings/check_of_zero_holds_nothing.py`.
+
+**Cost.** One more seal, and the row's writers wait for the call.

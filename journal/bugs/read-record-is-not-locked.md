@@ -1,11 +1,13 @@
 # read-record-is-not-locked: a promise does not lock a record that it has read
 
-**Open.** Found at 0693ddee by a model that tested bookings beside PostgreSQL from outside.
+**Fixed.** Found at 0693ddee by a model that tested bookings beside PostgreSQL from outside.
 
 **How it showed.** With `runtime.records` in PostgreSQL, a promise does not lock a record that it has read. Another program closes the customer, and misses the order. The guide lets it write there.
 
 **Cause.** `catalog/promise.go` assumes that nobody does.
 
-**A fix to try.** Lock such reads, also in `pgdriver/jointreads.go`.
+**Fix.** `OthersMayWrite` exempts only `sole_writer`, for reads and for searches. See [locking what was read](../locking-what-was-read.md).
 
-**Test.** The slow story `slow/bookings/read_record_is_not_locked.py`.
+**Test.** `TestAPromiseLocksADocumentThatItHasRead`, and the slow story `slow/bookings/read_record_is_not_locked.py`.
+
+**Cost.** Such a read needs a prepared transaction, and a search shuts the collection's writers out during the call.

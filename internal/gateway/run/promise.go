@@ -25,6 +25,10 @@ func (t *Attempt) chooseForms(ctx context.Context, seal *wire.Seal, calls []*Cal
 		if a.Decided {
 			tool := t.firstUse(a.Base.Resource).Tool
 			use := &forms.Use{Database: tool.Service.Name, Form: t.reservation(a), Writes: slices.ContainsFunc(a.Ops, record.Writes), OwnRows: tool.UsesOwnRows()}
+			use.Reads = t.readsWhatItWrites(a)
+			if t.leavesAbsent(a) {
+				use.Absent = t.tablesOfRecords(ctx, tool)
+			}
 			uses, ofRecord[a.Base.Resource] = append(uses, use), use
 		}
 	}
@@ -40,6 +44,7 @@ func (t *Attempt) chooseForms(ctx context.Context, seal *wire.Seal, calls []*Cal
 			ofStep[i].Form = wire.Reservation_EARLY
 		}
 	}
+	forms.KeepChecks(uses, t.verdicts.lateFirst)
 	if prepares = slices.ContainsFunc(uses, func(u *forms.Use) bool { return u.Form == wire.Reservation_EARLY }); prepares {
 		for i, c := range calls {
 			if use := ofStep[i]; c.Op == nil && use.Form == wire.Reservation_EARLY || use.Form.IsLate() || c.writesToDecider() {
@@ -77,14 +82,36 @@ func (t *Attempt) chooseForms(ctx context.Context, seal *wire.Seal, calls []*Cal
 func (t *Attempt) needsLateFirst(seal *wire.Seal) bool {
 	isLate := func(a *wire.Access) bool { return a.Decided && a.Reservation.IsLate() }
 	isReadAndWritten := func(a *wire.Access) bool {
-		if !a.Decided || a.Reservation != wire.Reservation_EARLY || !slices.ContainsFunc(a.Ops, record.Writes) {
-			return false
-		}
-		first, b := t.firstUse(a.Base.Resource), t.bases[a.Base.Resource]
-		isRead := a.Ops[0].Kind == wire.Op_GET && b != nil && len(t.valueBefore(first, b)) > 0 || a.Ops[0].Min != nil || a.Ops[0].Max != nil
-		return isRead && first.Tool.Records.OthersMayWrite()
+		return a.Decided && a.Reservation == wire.Reservation_EARLY && t.readsWhatItWrites(a)
 	}
 	return slices.ContainsFunc(seal.Records, isLate) && (t.verdicts.lateFirst || t.replicasKnowLateFirst() && slices.ContainsFunc(seal.Records, isReadAndWritten))
+}
+
+func (t *Attempt) readsWhatItWrites(a *wire.Access) bool {
+	if !slices.ContainsFunc(a.Ops, record.Writes) {
+		return false
+	}
+	first, b := t.firstUse(a.Base.Resource), t.bases[a.Base.Resource]
+	isRead := a.Ops[0].Kind == wire.Op_GET && b != nil && len(t.valueBefore(first, b)) > 0 || a.Ops[0].Min != nil || a.Ops[0].Max != nil
+	return isRead && first.Tool.Records.OthersMayWrite()
+}
+
+// leavesAbsent reports whether a run has found no row where another program may insert one, and inserts none. Its promise locks that table.
+func (t *Attempt) leavesAbsent(a *wire.Access) bool {
+	if !a.Decided || slices.ContainsFunc(a.Ops, record.Inserts) {
+		return false
+	}
+	first, b := t.firstUse(a.Base.Resource), t.bases[a.Base.Resource]
+	isRead := first.Op.Kind != wire.Op_DELETE || first.Expects()
+	return isRead && first.Tool.Records.OthersMayInsert() && b != nil && len(t.valueBefore(first, b)) == 0
+}
+
+// tablesOfRecords returns the table of a tool's collection, and the one of which that is a partition.
+func (t *Attempt) tablesOfRecords(ctx context.Context, tool *catalog.Tool) []string {
+	var reach driver.Reach
+	t.unlocked(func() { reach = t.runner.Relay.Reach(ctx, tool) })
+	name := tool.Records.Table.Name
+	return slices.Compact(slices.Concat(name[len(name)-1:], reach.Tables[:min(1, len(reach.Tables))]))
 }
 
 // readsBack reports whether a step needs the exact value of a record that an earlier one has written. A default or a trigger could give another after the call.

@@ -55,10 +55,41 @@ func (t *Attempt) nameTables(ctx context.Context, seal *wire.Seal, calls []*Call
 			read = append(read, wire.TableResource(service, someTableRead))
 		}
 	}
+	if decider.CallMs > 0 {
+		read = append(read, t.lockedForAbsence(ctx, seal, calls)...)
+	}
 	written = append(written, t.reachedByHolds(ctx, seal, calls)...)
 	slices.Sort(read)
 	slices.Sort(written)
 	decider.TablesRead, decider.TablesWritten = slices.Compact(read), slices.Compact(written)
+}
+
+// lockedForAbsence returns the tables in which a promise has found no row. Otherwise:
+//
+//	A finds no cancellation, and its statement inserts an order     B finds no order, and its statement inserts a cancellation
+//
+// A run that finds no order, and then has a statement insert orders, most likely inserts that one, and so locks no table.
+// Such promises pass each other, unless a database has been busy for this one, or that table can have late writes.
+func (t *Attempt) lockedForAbsence(ctx context.Context, seal *wire.Seal, calls []*Call) (read []string) {
+	for _, a := range seal.Records {
+		if !t.leavesAbsent(a) {
+			continue
+		}
+		tool := t.firstUse(a.Base.Resource).Tool
+		for _, table := range t.tablesOfRecords(ctx, tool) {
+			inserts := func(c *Call) bool {
+				var used driver.Tables
+				if c.Op == nil && c.writesToDecider() && c.Tool.Service == tool.Service {
+					t.unlocked(func() { used, _, _ = t.runner.Relay.Tables(ctx, c.Tool) })
+				}
+				return slices.Contains(used.Inserted, table)
+			}
+			if t.verdicts.busy > 0 || tool.Records.Promising.Declared() || !slices.ContainsFunc(calls, inserts) {
+				read = append(read, wire.TableResource(tool.Service.Name, table))
+			}
+		}
+	}
+	return read
 }
 
 // tablesOfEarlyWrite gives code that may use any row its database to itself, since it cannot see what others have prepared. Otherwise:

@@ -78,10 +78,12 @@ type bounds struct {
 	ceiling, other string // a check that gives it an upper bound, and one that is not plain
 }
 
-func (p *promising) boundsOf(t *table, name string) bounds {
+func (p *promising) boundsOf(t *table, name string) bounds { return p.boundsIn(t, name, false) }
+
+func (p *promising) boundsIn(t *table, name string, onlyWhole bool) bounds {
 	b := bounds{low: math.MinInt64}
 	for _, check := range p.Checks {
-		if !slices.Contains(check.Columns, name) {
+		if !slices.Contains(check.Columns, name) || onlyWhole && !check.Whole {
 			continue
 		}
 		if !p.isPlain(t, check.SQL) {
@@ -105,6 +107,9 @@ func (p *promising) boundsOf(t *table, name string) bounds {
 	return b
 }
 
+// lowestOf returns the lower bound that a column has in all of a table's partitions.
+func (p *promising) lowestOf(t *table, name string) int64 { return p.boundsIn(t, name, true).low }
+
 // findFloor looks for the held column and its check.
 func (p *promising) findFloor(t *table) {
 	if p.HeldColumn == "" {
@@ -113,9 +118,13 @@ func (p *promising) findFloor(t *table) {
 	var floors []int64
 	var replaced []string // the clauses that take the held column out of its present checks
 	isOwn := true
+	p.lowest = p.lowestOf(t, p.HeldField)
 	for _, check := range p.Checks {
 		for _, conjunct := range conjuncts(check.SQL) {
 			if floor, keeps := p.floorIn(conjunct); keeps && check.Whole && p.isPlain(t, check.SQL) {
+				if !strings.Contains(conjunct, " OR ") && p.lowestOf(t, p.HeldColumn) >= 0 {
+					p.lowest = max(p.lowest, floor)
+				}
 				floors, isOwn = append(floors, floor), isOwn && check.Name == heldCheck
 				replaced = append(replaced, p.withoutHeld(check.Name, check.SQL)...)
 			}
@@ -146,18 +155,24 @@ func (p *promising) findFloor(t *table) {
 	if p.held != nil && p.held.greatest() < 1<<59 && wanted < math.MinInt16 {
 		replaced = slices.Insert(replaced, 0, "ALTER "+held+" TYPE "+heldType)
 	}
+	alter := func(clauses []string) string {
+		sql := "ALTER TABLE " + t.Qualified + " " + strings.Join(clauses, ", ") + ";"
+		if p.KeepsHeld && strings.Contains(sql, "ALTER "+held+" TYPE ") { // which no trigger may depend on
+			p.KeepsHeld, sql = false, "DROP TRIGGER IF EXISTS "+heldTrigger+" ON "+t.Qualified+"; "+sql
+		}
+		return sql
+	}
 	if len(floors) == 0 || p.floor < low {
 		clauses = append(clauses, replaced...)
 	} else if low == math.MinInt64 && wanted < min(p.floor, 0) {
-		p.outdated = append(p.outdated, fmt.Sprintf("a tool may take the column %s below %s, where no units can be held; run: ALTER TABLE %s %s;",
-			field, spell(p.floor), t.Qualified, strings.Join(replaced, ", ")))
+		p.outdated = append(p.outdated, fmt.Sprintf("a tool may take the column %s below %s, where no units can be held; run: %s",
+			field, spell(p.floor), alter(replaced)))
 	} else if !isOwn {
 		replaced[len(replaced)-1] = HeldCheck(field, held, spell(p.floor))
-		p.outdated = append(p.outdated, "a write that needs its held units is refused, where it should wait; run: ALTER TABLE "+t.Qualified+" "+
-			strings.Join(replaced, ", ")+";")
+		p.outdated = append(p.outdated, "a write that needs its held units is refused, where it should wait; run: "+alter(replaced))
 	}
 	if own := p.boundsOf(t, p.HeldColumn); len(clauses) > 0 {
-		p.unheld = "nothing keeps its held units; run: ALTER TABLE " + t.Qualified + " " + strings.Join(clauses, ", ") + ";"
+		p.unheld = "nothing keeps its held units; run: " + alter(clauses)
 	} else if own.other != "" || own.low > 0 || slices.Contains(p.entangled, p.HeldColumn) {
 		p.unheld = "no constraint but its own check may use the column " + held
 	}

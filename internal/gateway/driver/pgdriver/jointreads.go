@@ -45,7 +45,7 @@ func exposedReads(intent *driver.Intent) (reads []*driver.Step) {
 	}
 	for i := range intent.Steps {
 		read := &intent.Steps[i]
-		if read.Op == nil || read.Writes() || read.Records.Documents || read.Records.Promising.SoleWriter || read.Exact && len(read.Before) == 0 {
+		if read.Op == nil || read.Writes() || !read.Records.OthersMayWrite() || read.Exact && len(read.Before) == 0 {
 			continue
 		}
 		var overwritten, writesElsewhere bool
@@ -134,6 +134,7 @@ var errWrittenByTheBatch = errors.New("another intent of the batch has written a
 func (p *part) hold(ctx context.Context, conn *pgconn.PgConn, reads []*driver.Step, alone bool) error {
 	queries := []query{{sql: "BEGIN"}, readRow(p.holdersRow(), new(*progress))} // so that the row cannot be dropped before its holder
 	locked := map[lockName]bool{}
+	var barred []barredRead
 	for _, step := range reads {
 		if locked[nameOf(step)] {
 			continue
@@ -147,15 +148,27 @@ func (p *part) hold(ctx context.Context, conn *pgconn.PgConn, reads []*driver.St
 		if err != nil {
 			return err
 		}
-		lock := "SELECT FROM " + t.Qualified + " t WHERE " + t.hasKey + readLock + skipLocked
-		if !alone { // a row that a policy hides from every lock cannot be told from the batch's
+		if isBarred, err := r.isBarred(ctx, conn); err != nil {
+			return err
+		} else if isBarred {
+			barred = append(barred, barredRead{&usage{row: r}, step})
+			continue
+		}
+		lock := t.selectRow() + readLock + skipLocked
+		if !alone {
 			lock = "SELECT sluice_unexpected() WHERE NOT EXISTS (" + lock + ") AND " + t.isVisible(t.hasKey)
 		}
 		queries = append(queries, query{sql: lock, params: r.segments, guards: errWrittenByTheBatch})
 	}
 	var at position
-	queries = append(queries, query{sql: durableSQL}, p.driver.primary.commitQuery("PREPARE TRANSACTION "+quoteText(p.holdersName()), &at))
-	if _, err := exchange(ctx, conn, queries...); err != nil {
+	var err error
+	if len(barred) > 0 {
+		queries, err = nil, p.lockBarred(ctx, conn, queries, barred, alone)
+	}
+	if err == nil {
+		_, err = exchange(ctx, conn, append(queries, query{sql: durableSQL}, p.driver.primary.commitQuery("PREPARE TRANSACTION "+quoteText(p.holdersName()), &at))...)
+	}
+	if err != nil {
 		_, _ = exchange(ctx, conn, query{sql: "ROLLBACK"}) // or else the pool drops the connection
 		return err
 	}
@@ -184,6 +197,9 @@ func (d *Driver) unheld(err error, read *driver.Step) *wire.Verdict {
 		return &wire.Verdict{Kind: wire.Verdict_REFUSED, Retryable: true, Reason: fmt.Sprintf("%s/%s must stay as it was read until the workflow's writes have committed "+
 			"in another database, which takes a prepared transaction, but service %s has max_prepared_transactions = 0; set max_prepared_transactions there",
 			read.Records.Name, read.Key, d.service.Name)}
+	}
+	if errors.Is(err, errMendable) {
+		return d.verdictFor(wire.Verdict_REFUSED, -1, err)
 	}
 	return &wire.Verdict{Kind: wire.Verdict_BUSY, Reason: "what it read in service " + d.service.Name + " could not be kept locked: " + d.reason(err)}
 }

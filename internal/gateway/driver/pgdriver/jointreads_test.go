@@ -92,6 +92,38 @@ func testJointReads(t *testing.T) {
 				t.Fatal("the row is free before the write has appeared")
 			}
 		},
+		"though a policy bars the role from locking the row": func(t *testing.T, all databases) {
+			q, role := all["q"], all["q"].Text(t, "SELECT current_database()")
+			q.Run(t, strings.ReplaceAll(`CREATE ROLE who LOGIN; GRANT CREATE ON SCHEMA public TO who; GRANT ALL ON stock TO who; ALTER TABLE stock ENABLE ROW LEVEL SECURITY;
+				CREATE POLICY see ON stock FOR SELECT USING (true); CREATE POLICY add ON stock FOR INSERT WITH CHECK (true)`, "who", role))
+			q.URL = strings.Replace(q.URL, "postgres@", role+"@", 1)
+			var tableLocks atomic.Value
+			r := all.relay(t, 1, func(service string, data []byte, toServer bool) bool {
+				if service == "p" && toServer && strings.Contains(string(data), "COMMIT PREPARED") {
+					tableLocks.CompareAndSwap(nil, q.Text(t, "SELECT count(*) FROM pg_locks JOIN pg_database d ON d.oid = database "+
+						"WHERE datname = current_database() AND relation = 'stock'::regclass AND mode = 'ShareLock'"))
+				}
+				return true
+			})
+			if r.decide("accepted", steps{r.saw("q/b", was), r.add("p/a", 1)}); tableLocks.Load() != "1" {
+				t.Fatal("the row is free before the write has appeared")
+			}
+			r.decide("accepted accepted", steps{r.saw("q/b", was), r.put("q/c", was), r.add("p/a", 1)}, steps{r.saw("q/b", was), r.add("p/a", 1)})
+		},
+		"also a document": func(t *testing.T, all databases) {
+			const open = `{"value":"open"}`
+			var free atomic.Value
+			r := all.relay(t, 1, func(service string, data []byte, toServer bool) bool {
+				if service == "p" && toServer && strings.Contains(string(data), "COMMIT PREPARED") {
+					free.CompareAndSwap(nil, all["s"].Text(t, "SELECT count(*) FROM (SELECT FROM records_people FOR NO KEY UPDATE SKIP LOCKED) free"))
+				}
+				return true
+			}, "[runtime]\nrecords = 's'\n[records.people]\n")
+			r.decide("accepted", steps{r.put("people/ann", open)})
+			if r.decide("accepted", steps{r.saw("people/ann", open), r.add("p/a", 1)}); free.Load() != "0" {
+				t.Fatal("the row is free before the write has appeared")
+			}
+		},
 		"and a batch that overwrites all it reads makes no lock holder": func(t *testing.T, all databases) {
 			r := all.relay(t, 1, func(_ string, data []byte, _ bool) bool {
 				if strings.Contains(string(data), "sluice-reads") {

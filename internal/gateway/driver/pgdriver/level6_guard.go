@@ -11,3 +11,6 @@ func oldestGuardFor(pass driver.Pass) string {
 	}
 	return guardVersion
 }
+
+// needsHeldTrigger is false at level 6 for the same reason.
+func needsHeldTrigger(pass driver.Pass) bool { return !pass.AtLevel6 }

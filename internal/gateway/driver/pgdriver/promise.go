@@ -130,6 +130,9 @@ func (r promisedRow) share(steps []driver.Step, rows []promisedRow) (pin, error)
 		if r.mayTakeRoom(op, n) { // or two applies that take and give back could each wait for the other's pin
 			return pin{}, r.refuse(mayOverflow(op.Field))
 		}
+		if op.Field == r.HeldField && p.held == 0 && op.Min != nil && r.lowest < *op.Min-added[op.Field] {
+			return pin{}, r.refuse(fmt.Sprintf("a minimum of %s holds no units of %s, and no check of the table's keeps it", record.FormatUnits(*op.Min, op.Scale), r.resource()))
+		}
 		if op.Field == r.HeldField && p.held > 0 && n < r.floor+p.held {
 			return pin{}, r.refuse(fmt.Sprintf("%s has too few units, since none below %s can be held", r.resource(), record.FormatUnits(r.floor, op.Scale)))
 		}

@@ -112,7 +112,7 @@ func TestAPromiseGoesByTheConstraintsOfItsOwnMoment(t *testing.T) {
 	} {
 		checks[name] = func(l *lab) {
 			l.startPromising(c.schema, keptConfig+c.declared)
-			credit := steps{shared(l.add("t/a", 1))}
+			credit := steps{l.credit("t/a", 1)}
 			if c.declared == soleWriter {
 				credit = steps{exclusive(l.get("t/a")), exclusive(l.add("t/a", 1))}
 			}
@@ -137,7 +137,7 @@ func TestAPromisedCreditKeepsItsRoom(t *testing.T) {
 	for name, declared := range map[string]string{"pinned": "pinned = true\n", "held": heldUnits} {
 		start := func(l *lab) driver.Step {
 			l.startPromising(keptSchema, keptConfig+declared)
-			return shared(l.add("t/a", 9))
+			return l.credit("t/a", 9)
 		}
 		checks[name+", from another program"] = func(l *lab) {
 			credit := start(l)

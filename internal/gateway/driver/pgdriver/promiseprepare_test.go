@@ -290,7 +290,9 @@ const readSchema = shopSchema + `CREATE VIEW names AS SELECT name FROM customers
 	CREATE TABLE bans (k text) PARTITION BY LIST (k); CREATE TABLE other_bans PARTITION OF bans DEFAULT;
 	CREATE TABLE sluice_limits AS SELECT 5 AS n; CREATE TABLE sluice_pins_sold AS SELECT 1 AS m;
 	CREATE FUNCTION banned() RETURNS bigint LANGUAGE plpgsql AS $$ BEGIN RETURN (SELECT count(*) FROM bans); END $$;
-	CREATE FUNCTION hidden() RETURNS SETOF text LANGUAGE plpgsql AS $$ BEGIN RETURN QUERY EXECUTE 'TABLE ba' || 'ns'; END $$;`
+	CREATE FUNCTION hidden() RETURNS SETOF text LANGUAGE plpgsql AS $$ BEGIN RETURN QUERY EXECUTE 'TABLE ba' || 'ns'; END $$;
+	CREATE FUNCTION caught() RETURNS text LANGUAGE plpgsql AS $$ DECLARE k text; BEGIN
+		EXECUTE 'TABLE ba' || 'ns' INTO STRICT k; RETURN k; EXCEPTION WHEN no_data_found THEN RETURN NULL; END $$;`
 
 // promisableRead declares the tool look.
 func promisableRead(sql string) string { return statement("look", "read", sql, "") }
@@ -465,6 +467,7 @@ func TestWhatAPromiseHasReadIsLocked(t *testing.T) {
 		"TABLE names":                    asReplica + rename,
 		"SELECT banned()":                "INSERT INTO other_bans VALUES ('ann')",
 		"SELECT hidden()":                "INSERT INTO bans VALUES ('ann')",
+		"SELECT caught()":                "INSERT INTO bans VALUES ('ann')",
 		"SELECT 1 / banned()":            "INSERT INTO bans VALUES ('ann')",
 		"TABLE bans":                     "TRUNCATE other_bans",
 		"TABLE other_bans":               "TRUNCATE bans",

@@ -177,7 +177,7 @@ func (s *stepper) checkHeld(ctx context.Context, step *driver.Step, u *usage, af
 	var held int64
 	ask := promisedRow{usage: u, promising: p}.readHeld(&held)
 	if s.rehearsing {
-		ask.sql = "UPDATE " + u.Qualified + " t SET " + p.held.quoted + " = 0 WHERE t." + p.held.quoted + " <> 0 AND " + u.hasKey
+		ask.sql = "UPDATE " + u.Qualified + " t SET " + p.held.quoted + " = 0 WHERE t." + p.held.quoted + " <> 0 AND " + u.hasKey + passesHeldTrigger
 	}
 	if _, err := s.send(ctx, ask); err != nil {
 		return err

@@ -35,7 +35,7 @@ func TestSluicesOwnConstraintsMeanWait(t *testing.T) {
 		"likewise, once 0.3.0's check is replaced": takeByTrigger(oldCheck),
 		"a rehearsal meets a pin": func(l *lab) {
 			l.startPromising(keptSchema, keptConfig+heldUnits)
-			l.pass("accepted", wire.Pass_PROMISE, 1, shared(l.add("t/a", 4)))
+			l.pass("accepted", wire.Pass_PROMISE, 1, l.credit("t/a", 4))
 			l.wantToWait(l.driver.Rehearse(l.Context(), soon(), steps{l.delete("t/a"), l.step("t/a", &wire.Op{})}))
 		},
 		"a statement meets a pin, or needs held units": func(l *lab) {

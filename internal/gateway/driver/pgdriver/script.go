@@ -105,6 +105,7 @@ func (t *transaction) newScript(intentsLeft int) *script {
 func (t *transaction) mayScript(a *attempt) bool {
 	return !t.driver.unscripted && a.Replay == nil && !a.Rehearsed && a.foregone == nil && !a.long && a.turn == nil && a.surprises < maxSurprises &&
 		a.userSteps <= maxScriptedCalls && !t.mayCatchCancels(a) && !a.mustSpareAny() &&
+		!(t.prepares && slices.ContainsFunc(a.distinct, a.mayBeUnlocked)) && // see findReadRows
 		!t.mayDefineASetting(a) && // its successor would run before its settings are looked at
 		a.Pass.Kind == wire.Pass_ORDINARY && !t.driver.mindsLostPromises(&a.Intent) && !slices.ContainsFunc(a.distinct, (*usage).mayBeHeld) &&
 		!slices.ContainsFunc(a.Steps, func(step driver.Step) bool { return step.Result != nil })

@@ -70,7 +70,7 @@ func (s *stepper) decide(ctx context.Context) (verdict *wire.Verdict, step int, 
 	for _, r := range s.records {
 		r.initial = r.json
 	}
-	s.seen = s.firstSightings()
+	s.followed, s.seen = s.records, s.firstSightings()
 	err = s.applyPass(ctx)
 	if errors.Is(err, errHeld) {
 		return heldVerdict(s.step), s.step, nil

@@ -74,6 +74,8 @@ type attempt struct {
 	userWrites     bool          // some of those are not reads
 	readsTwice     bool          // see stepper.readCommitted
 	foundAbsent    []*usage      // by a joint rehearsal, which keeps no lock on them
+
+	followed map[*usage]*followed // by its last stepper
 }
 
 // tries is what an intent's earlier tries mean for its next one.

@@ -17,6 +17,9 @@ type Use struct {
 	// Form starts as what the use would be if it were alone, and can only become EARLY.
 	Form   wire.Reservation
 	Writes bool
+	Reads  bool // of a write: its run has got an answer from the row, which another program may write
+	// Absent has the table in which it has found no row, and which it locks instead.
+	Absent []string
 	// Tables are those that a write, or the update of a shared row's held units, may change, or those that a read has no row to lock in.
 	// A read of a record has none.
 	Tables    []string
@@ -27,6 +30,8 @@ type Use struct {
 
 func (u *Use) isEarly() bool { return u.Form == wire.Reservation_EARLY }
 
+func (u *Use) isLateCheck() bool { return u.Form == wire.Reservation_SHARED && !u.Writes }
+
 // locksTables reports whether it is a read that shuts all writers out of its tables.
 func (u *Use) locksTables() bool {
 	return u.isEarly() && !u.Writes && (u.AnyTables || len(u.Tables) > 0)
@@ -35,6 +40,20 @@ func (u *Use) locksTables() bool {
 func (u *Use) meets(other *Use) bool {
 	isShared := func(table string) bool { return slices.Contains(other.Tables, table) }
 	return u.Database == other.Database && (u.AnyTables || other.AnyTables || slices.ContainsFunc(u.Tables, isShared))
+}
+
+// KeepChecks precedes Choose. A late check's held units end with its database's late writes, so it is early if any write may commit after those. Otherwise:
+//
+//	a promise checks that an account has funds, and those units end     another program empties the account, since it has no orders
+//	the other database commits the order
+func KeepChecks(uses []*Use, lateFirst bool) {
+	for _, u := range uses {
+		writesElsewhere := func(other *Use) bool { return other.Writes && other.Database != u.Database }
+		if u.isLateCheck() && (lateFirst || slices.ContainsFunc(uses, writesElsewhere)) {
+			u.Form = wire.Reservation_EARLY
+			u.Tables, u.AnyTables = nil, false
+		}
+	}
 }
 
 // Choose sets the Form of each use.
@@ -60,13 +79,17 @@ func Choose(uses []*Use) {
 // rulesOut reports whether an early use needs another to be early too.
 func (u *Use) rulesOut(other *Use) bool {
 	switch {
-	case other.Form == wire.Reservation_SHARED && !other.Writes && !u.Writes:
+	case other.isLateCheck() && u.Reads: // the late writes go first
+		return true
+	case other.isLateCheck() && !u.Writes:
 		// The log lets a check and a read share a row. Otherwise:
 		//
 		//	A locks what B checks, and B what A checks     each one's units can be given back only after the other's
 		return true
 	case u.Database != other.Database:
 		return false
+	case other.Form.IsLate() && slices.ContainsFunc(other.Tables, func(table string) bool { return slices.Contains(u.Absent, table) }):
+		return true
 	case !u.Writes:
 		return other.Form.IsLate() && (other.AnyTables || u.locksTables() && u.meets(other))
 	}

@@ -17,6 +17,7 @@ func TestChoose(t *testing.T) {
 		"own-put": write(exclusive, "orders"), "own-get": {}, "put": write(early, "customers"), "get": {Form: early},
 		"statement": write(early), "own-statement": {Form: early, Writes: true, AnyTables: true, OwnRows: true},
 		"stock-statement": {Form: early, Writes: true, AnyTables: true, OwnRows: true, Named: []string{"stock"}}, "credit": write(shared, "revenue"),
+		"update": {Form: early, Writes: true, Reads: true, Tables: []string{"customers"}}, "no-stock": {Form: early, Absent: []string{"stock"}},
 		"sum-stock": {Form: early, Tables: []string{"stock"}}, "sum-prices": {Form: early, Tables: []string{"prices"}}, "function": {Form: early, AnyTables: true},
 	}
 	// Each use is a database and a kind. Those with a + must be early.
@@ -30,7 +31,12 @@ func TestChoose(t *testing.T) {
 		"+a:take-with-code +a:own-statement",
 		"+a:take-with-code +a:get +a:take b:take-with-code",
 		"+a:check +b:get a:take",
-		"a:check +b:put",
+		"+a:check +b:put",
+		"+a:check b:own-put",
+		"a:check +a:put",
+		"+a:check +a:update a:credit",
+		"+a:no-stock +a:take a:credit b:take",
+		"+a:no-stock +a:own-statement a:credit",
 		"a:take a:own-put +a:sum-prices +b:sum-stock",
 		"+a:take +a:sum-stock +b:take", // its lock on the stock ends with its early take
 		"+a:take +a:function +b:own-put",
@@ -44,6 +50,7 @@ func TestChoose(t *testing.T) {
 			use.Database = database
 			uses = append(uses, &use)
 		}
+		KeepChecks(uses, false)
 		Choose(uses)
 		for i, use := range uses {
 			if use.isEarly() != strings.HasPrefix(names[i], "+") {
