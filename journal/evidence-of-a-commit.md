@@ -35,6 +35,30 @@ A primary shows a commit before an asynchronous standby has it, so [a run could 
 While a listed standby is down and one commit waits for it, all of that database's reads wait too. Their workflows could not have committed, but a snapshot could have.
 A standby that the url does not list is synchronous, so its primary shows nothing early, unless somebody cancels that wait.
 
+## What it costs
+
+A popular row's successor used to read its predecessor's value from the primary at once. It now also asks the standby.
+0693ddee and the new build ran in turn, for 24 s, on PostgreSQL 18 and four cores of a crowded machine. No run had a violation. We did not record the time that the host withheld.
+**The new build also has other work since that release,** so these show that it is no slower overall, and not what this change costs by itself. Times are ms of added wait.
+
+`popular-rows-apart.toml` with `standbys = true`, on links of 3 ms, with seeds 1 to 3. Its two manifests are asked for more overwrites than either build can make.
+
+| median | 0693ddee | new |
+| --- | --- | --- |
+| all workflows | 229, 799, 237 | 223, 229, 207 |
+| their first run's calls | 51, 43, 53 | 58, 57, 54 |
+| an overwrite of the hot row | 2,424, 8,737, 3,869 | 1,852, 2,762, 2,271 |
+| an overwrite of a manifest | 18,652, 20,550, 14,238 | 6,499, 10,221, 5,276 |
+
+So the calls took 1 to 14 ms more, and we saw no loss at the popular rows.
+
+`real-day.toml` at a tenth of its rate ran only once each way, which cannot tell a difference from the machine's noise.
+
+| median and p99 | 0693ddee | new |
+| --- | --- | --- |
+| no standbys | 83, 453 | 80, 207 |
+| standbys | 148, 359 | 106, 235 |
+
 ## What stays
 
 A role cannot tell the [dead stream of a standby that has returned](bugs/dead-stream-counts-as-a-standby.md) from an unlisted standby that lags.
