@@ -25,7 +25,7 @@ Fifteen of the changes already had a predicate, against level 5, so only their n
 | how fast an overflow calls its backlog, and which places need no turn | as before |
 | whether a time-out counts in an overload, and with whom its suspect runs | it counts, and runs alone |
 | an operator's "done" for a prepared promise, and the words of two parked reasons | as before. A reason is a stored row, so its words are a rule |
-| hints in a seal, the keys `scale` and `draws`, a function's added arguments | dropped, or refused |
+| three hints in a seal | the gateway drops them |
 | the guard's version, which went from 3 to 5 | a new gateway takes either. 0.5.0 takes any later one, so the SQL may be run at any time |
 
 Two more faults showed in the reading. A row of windows from level 6 has no window on seals, so the first sweep at level 7 would have stopped every replica on a nil pointer. And a new gateway refused every late write beside the old guard.
