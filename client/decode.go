@@ -15,6 +15,8 @@ import (
 	jsonv2 "github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 	jsonv1 "github.com/go-json-experiment/json/v1"
+
+	"sluice/internal/jsonvalue"
 )
 
 // hasLongNumber finds every number that a float64 may round, since one of 15 digits never is: 16 digits
@@ -46,6 +48,9 @@ func isDigit(c byte) bool { return '0' <= c && c <= '9' }
 // decode is json.Unmarshal that rounds no number and resizes no array, so that a value can be written back unchanged.
 // A number may be money, so in an `any` it is a json.Number. It is an error in a float that would round it.
 func decode(data []byte, into any) error {
+	if bytes.Contains(data, []byte("e0")) { // or a json.Number would pass another SDK's mark on, as in "Please pay 19.99e0"
+		data = []byte(jsonvalue.Unmarked(string(data)))
+	}
 	switch held := kindsIn(reflect.TypeOf(into)); {
 	case held&narrowKinds != 0 || hasLongNumber(data):
 		return jsonv2.Unmarshal(data, into, exactOptions)

@@ -57,18 +57,28 @@ func noted(index int, tool, arguments string) string {
 
 func TestCallsThatCannotFailAreNotedAndSurviveALostGateway(t *testing.T) {
 	playWith(t, withShortcuts, func(s *script) {
-		const referencing = `{"key":"b","text":"{{sluice:2.ref}}"}`
-		r := s.start(making("get", keyA, "put", keyA, "book", keyA, "book", referencing, "book", keyA))
+		const other = `{"key":"b","text":"ref"}`
+		r := s.start(making("get", keyA, "put", keyA, "book", keyA, "book", other, "book", keyA))
 		s.expect(asked(0, "get", keyA)).reply(`call{answer{kind:OK}}`)
 		s.expect(noted(1, "put", keyA))
 		s.expect(noted(2, "book", keyA))
-		s.expect(noted(3, "book", referencing))
+		s.expect(noted(3, "book", other))
 		s.expect(asked(4, "book", keyA)).reply(`call{answer{kind:FAILED}}`) // one too many
 		close(s.expect(`commit{run:1 calls:5 result_json:"1"}`).stream.broken)
 		s.expect(`begin{lease:1 incarnation:1}`).opens()
 		s.expect(`commit{run:1 calls:5 result_json:"1"` + reported(0, "get", keyA) + reported(1, "put", keyA) +
-			reported(2, "book", keyA) + reported(3, "book", referencing) + reported(4, "book", keyA) + `}`).commits()
+			reported(2, "book", keyA) + reported(3, "book", other) + reported(4, "book", keyA) + `}`).commits()
 		r.wantValue(1)
+	})
+}
+
+func TestAQuoteIsAskedSinceTheResultMayLackItsPart(t *testing.T) {
+	playWith(t, withShortcuts, func(s *script) {
+		const quoting = `{"key":"b","text":"{{sluice:1.nmuber}}"}`
+		s.start(making("get", keyA, "book", keyA, "book", quoting))
+		s.expect(asked(0, "get", keyA)).reply(`call{answer{kind:OK}}`)
+		s.expect(noted(1, "book", keyA))
+		s.expect(asked(2, "book", quoting))
 	})
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"sluice/internal/catalog/placeholder"
 	"sluice/internal/catalog/template"
+	"sluice/internal/jsonvalue"
 	"sluice/internal/transport/wire"
 )
 
@@ -94,6 +95,9 @@ func (t *Tool) fill(text string, references []*wire.Reference, keepsType func(pl
 	return filled, nil
 }
 
+// lostPart is in the object that an SDK sends in place of a part of a function's result, such as a NaN.
+const lostPart = `{"$lostBySluice":`
+
 // referencedValue looks for the part of a result that p names, or else in the whole result.
 func referencedValue(p placeholder.Placeholder, references []*wire.Reference) (value gjson.Result, err error) {
 	i := slices.IndexFunc(references, func(q *wire.Reference) bool { return q.Index == p.Call && (q.Path == p.Path || q.Path == "") })
@@ -110,6 +114,8 @@ func referencedValue(p placeholder.Placeholder, references []*wire.Reference) (v
 		return value, fmt.Errorf("something that call %d did not return, or returned as null", p.Call)
 	case strings.Contains(value.Raw, placeholder.Secret):
 		return value, fmt.Errorf("a result of call %d that held a credential", p.Call)
+	case value.Type == gjson.JSON && strings.Contains(value.Raw, lostPart):
+		return value, fmt.Errorf("a part of the result of call %d that has no JSON: %.200s", p.Call, value.Raw)
 	}
 	return value, nil
 }
@@ -118,7 +124,7 @@ func referencedValue(p placeholder.Placeholder, references []*wire.Reference) (v
 func insideString(value gjson.Result) []byte {
 	referenced := []byte(value.Raw)
 	if value.Type != gjson.String {
-		referenced = template.AppendString(nil, value.Raw)
+		referenced = template.AppendString(nil, jsonvalue.Plain(value.Raw))
 	}
 	return referenced[1 : len(referenced)-1]
 }

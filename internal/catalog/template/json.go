@@ -8,6 +8,8 @@ import (
 
 	"github.com/go-json-experiment/json/jsontext"
 	"github.com/tidwall/gjson"
+
+	"sluice/internal/jsonvalue"
 )
 
 // JSON is a document whose strings are templates. A string that is exactly one
@@ -147,7 +149,10 @@ func (t *Text) appendJSON(out []byte, values *Values) ([]byte, bool) {
 		if value.Type == gjson.String && value.Raw == "" {
 			return AppendString(out, value.Str), true
 		}
-		return append(out, value.Raw...), value.Exists()
+		if t.holes[0].Late() { // a service's own answer, or a record, goes back as it came
+			return append(out, value.Raw...), value.Exists()
+		}
+		return append(out, jsonvalue.Plain(value.Raw)...), value.Exists()
 	}
 	text, err := t.Plain(values)
 	if err != nil {

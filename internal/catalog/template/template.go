@@ -8,6 +8,8 @@ import (
 	"unicode"
 
 	"github.com/tidwall/gjson"
+
+	"sluice/internal/jsonvalue"
 )
 
 // ErrMissing is wrapped by the error for a hole whose value is absent or null.
@@ -127,7 +129,7 @@ func plain(value gjson.Result) string {
 	if value.Type == gjson.String {
 		return value.Str
 	}
-	return value.Raw
+	return jsonvalue.Plain(value.Raw)
 }
 
 // Line renders a name or a header's value. Holes take a string without control

@@ -46,3 +46,14 @@ func TestJSONKeepsTypesAndLeavesOutWhatIsMissing(t *testing.T) {
 		t.Errorf("got %s", got)
 	}
 }
+
+func TestANumberReachesAServiceWithNoExponent(t *testing.T) {
+	document, err := ParseJSON(map[string]any{"all": "{@arguments}", "dust": "{dust}", "text": "Please pay {price}"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	const want = `{"all":{"dust":0.00000050,"price":19.99},"dust":0.00000050,"text":"Please pay 19.99"}`
+	if got := document.Append(nil, &Values{Arguments: []byte(`{"dust":5.0E-7,"price":19.99e0}`)}); string(got) != want {
+		t.Errorf("got %s", got)
+	}
+}

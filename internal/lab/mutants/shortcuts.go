@@ -16,7 +16,7 @@ func init() {
 			{"case shortcut.Record(earlier.arguments) == record:", "case shortcut.Record(earlier.arguments) == record && earlier.answer.Headroom != nil:"},
 		}},
 		{name: "shortcut-for-any-arguments", file: "client/shortcut.go", edits: []edit{
-			{" || !shortcut.Accepts(c.arguments, r.referable):", ":"},
+			{" || !shortcut.Accepts(c.arguments, isKnownQuotable):", ":"},
 		}},
 		{name: "error-ahead-of-begin-hides-a-commit", file: "client/run.go", edits: []edit{
 			{"if t.ahead && !t.awaitBegun() {", "if false {"},

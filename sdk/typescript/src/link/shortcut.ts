@@ -5,8 +5,7 @@ import * as pb from "../gen/sluice_pb.js";
 import { held, ok, type Signature } from "./transcript.js";
 
 const maxNameBytes = 128;
-const marker = /\{\{sluice:/gi;
-const placeholder = /^\{\{sluice:([\w-]+:)(\d{1,9})(?:\.[\w-]+)*\}\}/;
+const marker = /\{\{sluice:/i; // only a gateway knows which parts of a result a placeholder may quote
 const uuid = /^[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}$/;
 const oddInAPath = /[{\p{Cc}]|(^|\/)\.{0,2}(\/|$)/u; // a brace, a control, or a segment that is empty, "." or ".."
 // JSON.parse would hide a fraction, an exponent or the sign of a zero, and accepts half of a surrogate pair.
@@ -36,8 +35,7 @@ export class Shortcuts {
     const [tool, shortcut] = this.#find(call);
     if (!shortcut?.maxBytes) return undefined;
     const args = accepted(shortcut, call.argumentsJson);
-    const referable = (index: number) => tool.held && this.#referable(earlier[index]);
-    if (!args || !referencesOnly(call.argumentsJson, prefix, referable)) return undefined;
+    if (!args || marker.test(call.argumentsJson)) return undefined;
     if (tool.held) return held(prefix, earlier.length, 0n);
     if (shortcut.needsNoLoad) return ok(0n);
     const last = this.#lastAnswerOn((call.record = recordOf(shortcut, args)), earlier);
@@ -51,18 +49,13 @@ export class Shortcuts {
   /** PostgreSQL cannot store U+0000, and a row takes no placeholder. Some puts cannot make a row, so the run must have found it. */
   #fitsTable(offer: pb.Shortcut, { argumentsJson: json }: Answered, earlier: Answered[]): boolean {
     const args = accepted(offer, json);
-    if (!args || json.includes("\\u0000") || !referencesOnly(json, "", () => false)) return false;
+    if (!args || json.includes("\\u0000") || marker.test(json)) return false;
     return offer.needsNoLoad || !!this.#lastAnswerOn(recordOf(offer, args), earlier)?.valueJson.startsWith("{");
   }
 
   #find({ tool: name }: Signature): [pb.Tool, pb.Shortcut | undefined] | [undefined, undefined] {
     const tool = this.#tools.get(name);
     return tool ? [tool, this.welcome.shortcuts[name]] : [undefined, undefined];
-  }
-
-  /** Leaves out bufferable calls, which on some services have no result of their own. */
-  #referable(call?: Answered): boolean {
-    return call?.answer?.kind === pb.Answer_Kind.HELD && this.#tools.get(call.tool)?.tier === "irreversible";
   }
 
   /** Returns what the last call on a record was told, unless it failed or it is unclear which call that was. */
@@ -115,15 +108,6 @@ function fits({ type, minimum, maximum, minLength, maxLength }: pb.ArgumentRule,
 function isPath(value: unknown): boolean {
   if (typeof value !== "string") return typeof value === "number";
   return Buffer.byteLength(value) <= maxNameBytes && !oddInAPath.test(value);
-}
-
-function referencesOnly(json: string, prefix: string, referable: (index: number) => boolean): boolean {
-  if (!json.includes("{{")) return true; // matchAll would copy its expression
-  for (const { index } of json.matchAll(marker)) {
-    const found = placeholder.exec(json.slice(index));
-    if (found?.[1] !== prefix || !referable(Number(found[2]))) return false;
-  }
-  return true;
 }
 
 function recordOf({ recordPrefix, recordKey }: pb.Shortcut, args: Arguments | null): string {

@@ -10,7 +10,7 @@ from .._tx.handle import BaseTx
 from .._tx.steps import Step
 from .._values.codec import contents_of
 from .._values.difference import unknown_paths
-from .._values.json import decode_stored, encode
+from .._values.json import decode_stored, encode, kept_decimals
 from .._values.signature import Members, Signature, with_own_defaults
 from .._wire.style import AWAITING, on_own_thread
 from .base import BaseApp
@@ -126,7 +126,7 @@ class _RecordedFunction:
         sent, misfit = self._result.dump({"result": value})
         if misfit:
             raise TypeError(f"the result of {self._name} does not fit its return hint: {misfit}")
-        return encode([self._result.marked(sent.members)["result"], sent.unset], ordered=True)
+        return encode([self._result.marked(kept_decimals(sent.members))["result"], sent.unset], ordered=True)
 
     def _reuse(self, record: str) -> tuple[Any] | None:
         """Returns a record's value, unless a release has changed its type. A renamed field would get its default."""

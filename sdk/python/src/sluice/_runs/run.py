@@ -214,14 +214,7 @@ class Run:
             if shortcut.edition and not last.value_json.startswith("{"):
                 return None  # the put may be unable to make its row
 
-        def referable(its_prefix: str, index: int) -> bool:
-            """Leaves out bufferable calls, which on some services have no result of their own."""
-            if its_prefix != prefix or index >= len(earlier) or not earlier[index].may_stand():
-                return False
-            referenced = shortcuts.get(earlier[index].made.tool)
-            return referenced is not None and referenced.tier == "irreversible"
-
-        arguments = shortcut.accepted(call.arguments_json, referable)
+        arguments = shortcut.accepted(call.arguments_json)
         if arguments is None or any(e.answer is None for e in earlier):
             return None
         if shortcut.held:

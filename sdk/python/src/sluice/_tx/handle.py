@@ -18,7 +18,7 @@ from .._runs.submissions import SubmitOptions, submit_request
 from .._runs.woke import Woke, woke_from_wire
 from .._types import Attempt, Change
 from .._values.codec import Codec, plain
-from .._values.json import decode, encode, encode_input, is_plain
+from .._values.json import decode, encode, encode_input, is_plain, kept_decimals
 from .._values.unset import list_unset
 from .._wire.link import log
 from .._wire.style import AWAITING, BLOCKING, Job, Style, finish, on_own_thread
@@ -304,7 +304,10 @@ class BaseTx:
                     self._frame.refuse(
                         f"step {name} changed its input, which a run that reuses it would not: change a copy"
                     )
-                result = encode(value, ordered=True, marked=True) if is_plain(value) else _ANY.round_trip(value)[0]
+                if is_plain(value):
+                    result = encode(kept_decimals(value), ordered=True, marked=True)
+                else:
+                    result = _ANY.round_trip(value)[0]
                 step.store(result.encode().decode())  # bad Unicode must fail here, and not on the stream
                 return decode(result)
 

@@ -4,6 +4,7 @@ from collections.abc import Callable, Mapping
 from decimal import Decimal
 from typing import Any
 
+from . import exact
 from .binary import Places, Schemas, WithOwnSpellings, with_parts
 from .json import EXACT_SCALARS, Verbatim, encode, float_if_exact
 from .parts import members
@@ -22,12 +23,12 @@ class _WithDecimals(WithOwnSpellings):
 
 
 class Fractions(Places):
-    """A place is *exact* if it may hold a `Decimal`, or has no type."""
+    """A place is *exact* if it may hold a `Decimal`, or has no type. It *wants a float* if it is a number otherwise."""
 
     generator = _WithDecimals
 
     def as_typed(self, document: Any) -> Any:
-        """Takes what `decode` has made, and converts the fractions in the places that are not exact."""
+        """Takes what `decode` has made, and converts the fractions in the places that want a float."""
         return self._map(document, self._root, _as_typed)
 
     def marked(self, document: Any) -> Any:
@@ -38,16 +39,16 @@ class Fractions(Places):
         """Takes what a framework has loaded from `written`, and makes a `Decimal` of each float in an exact place."""
         schemas = self._root if schemas is None else schemas
         if type(value) is float and isinstance(written, float | Decimal) and value == float(written):
-            return Decimal(str(written)) if _is_exact(schemas) else value
+            return exact.Decimal(str(written)) if _is_exact(schemas) else value
         if not isinstance(written, dict | list):
             return value
         given, old = dict(members(written)), list(members(value))
         new = [self.restored(part, given.get(step), self._at(schemas, step)) for step, part in old]
         return value if all(ours is part for ours, (_, part) in zip(new, old, strict=True)) else with_parts(value, new)
 
-    def _map(self, document: Any, schemas: Schemas, convert: Callable[[Any, bool], Any]) -> Any:
+    def _map(self, document: Any, schemas: Schemas, convert: Callable[[Any, Schemas], Any]) -> Any:
         if isinstance(document, float | Decimal):
-            return convert(document, _is_exact(schemas))
+            return convert(document, schemas)
 
         def at(step: str | int, part: Any) -> Any:
             return part if type(part) in EXACT_SCALARS else self._map(part, self._at(schemas, step), convert)
@@ -64,9 +65,18 @@ def _is_exact(schemas: Schemas) -> bool:
     return not schemas or not all({"type", "enum", "const"} & schema.keys() for schema in schemas)
 
 
-def _as_typed(number: float | Decimal, is_exact: bool) -> Any:
-    return number if is_exact or isinstance(number, float) else float_if_exact(number)
+def _wants_float(schemas: Schemas) -> bool:
+    """An `int` or a `str` does not. Its validator may compute with the fraction, as `int(total * 100)` does."""
+    constants = [each for schema in schemas for each in schema.get("enum", [schema.get("const")])]
+    is_number = any(schema.get("type") == "number" for schema in schemas) or float in map(type, constants)
+    return is_number and not _is_exact(schemas)
 
 
-def _marked(number: float | Decimal, is_exact: bool) -> Any:
-    return Verbatim(encode(number, marked=True)) if is_exact else number
+def _as_typed(number: float | Decimal, schemas: Schemas) -> Any:
+    if not isinstance(number, float):
+        return float_if_exact(number) if _wants_float(schemas) else number
+    return number if _is_exact(schemas) or _wants_float(schemas) else exact.Decimal(repr(number))
+
+
+def _marked(number: float | Decimal, schemas: Schemas) -> Any:
+    return Verbatim(encode(number, marked=True)) if _is_exact(schemas) else number

@@ -18,6 +18,7 @@ from typing import Any
 
 import pydantic
 
+from . import exact
 from .binary import to_base64, with_base64
 from .parts import Path, has_fields, members, types_in
 from .untyped import Field
@@ -25,10 +26,11 @@ from .untyped import Field
 Omit = Callable[[pydantic.BaseModel, str], bool]
 """Says whether a model's field that is not set is left out of its JSON, so that it is loaded as not set."""
 
-_PLAIN_SCALARS = (type(None), str, int, float, bool, Decimal)
+_PLAIN_SCALARS = (type(None), str, int, float, bool, *exact.DECIMALS)
 EXACT_SCALARS = frozenset({str, int, bool})
 """Most parts of a large value have one of these types, and need none of the checks."""
 _FLOAT_MARK = "e0"
+_MAX_SHIFT = 64  # the zeros that a number may gain by losing its exponent, as in internal/jsonvalue/plain.go
 _scalar = json.JSONEncoder(ensure_ascii=False, allow_nan=False).encode
 _string = json.encoder.encode_basestring
 
@@ -59,7 +61,8 @@ def encode(value: Any, *, ordered: bool = False, marked: bool = False) -> str:
     if isinstance(value, Decimal):
         if not value.is_finite():
             raise ValueError(f"{value!r} cannot be sent as JSON")
-        return str(value)
+        text = str(value)
+        return f"{value:f}" if "E" in text.upper() and abs(value.adjusted()) <= _MAX_SHIFT else text
     if isinstance(value, list | tuple):
         return "[" + ",".join(encode(item, ordered=ordered, marked=marked) for item in value) + "]"
     if isinstance(value, Mapping):
@@ -69,6 +72,17 @@ def encode(value: Any, *, ordered: bool = False, marked: bool = False) -> str:
     if isinstance(value, bytes):
         return _string(to_base64(value))
     return encode(fields_of(value), ordered=ordered, marked=marked)
+
+
+def kept_decimals(document: Any) -> Any:
+    """Prepares a step's result for `encode`, so that `Decimal("100")` does not come back as an `int`."""
+    if isinstance(document, Decimal) and (text := encode(document)).lstrip("-").isdigit():
+        return Verbatim(f"{text}E0")
+    if isinstance(document, list):
+        return list(map(kept_decimals, document))
+    if isinstance(document, Mapping):
+        return {name: kept_decimals(member) for name, member in document.items()}
+    return document
 
 
 def _object(value: Mapping[Any, Any], ordered: bool, marked: bool) -> str:
@@ -110,6 +124,21 @@ def dump_model(model: Any, omit: Omit | None = None, *, by_alias: bool | None) -
     dumped = model.model_dump(mode="json", by_alias=False)
     _check_dump(model, dumped, type(model).__name__)
     return _tidy(model, dumped if by_alias is False else model.model_dump(mode="json", by_alias=by_alias), omit)
+
+
+def dump_fields(model: pydantic.BaseModel, otherwise: Callable[[Any], Any]) -> dict[str, Any]:
+    """Is `dump_model` for a model that it refuses. A field that would lose a part gets what `otherwise` makes of it."""
+    fields, spelled, kind = {}, with_base64(model), type(model)
+    for name in [*dict(iter(model)), *kind.model_computed_fields]:
+        if getattr(kind.model_fields.get(name), "exclude", False):
+            continue
+        try:
+            dumped = spelled.model_dump(mode="json", by_alias=False, include={name}).get(name)
+            _check_dump(getattr(spelled, name), dumped, name)
+            fields[name] = _tidy(getattr(spelled, name), dumped, None, Field(spelled, name))
+        except (TypeError, ValueError):
+            fields[name] = otherwise(getattr(model, name))
+    return fields
 
 
 def _tidy(value: Any, dumped: Any, omit: Omit | None, field: Field | None = None, path: Path = ()) -> Any:
@@ -180,8 +209,8 @@ def decode_floats(text: str, *, unique_names: bool = False) -> Any:
 
 
 def float_if_exact(number: str | Decimal) -> float | Decimal:
-    rounded, exact = float(number), Decimal(number)
-    return rounded if Decimal(repr(rounded)) == exact else exact
+    rounded, whole = float(number), exact.Decimal(number)
+    return rounded if whole == rounded else whole
 
 
 def decode_stored(text: str) -> Any:
@@ -234,7 +263,7 @@ def _unique_members(pairs: list[tuple[str, Any]]) -> dict[str, Any]:
 
 
 def _fraction(text: str) -> float | Decimal:
-    return float_if_exact(text) if text.endswith(_FLOAT_MARK) else Decimal(text)
+    return float_if_exact(text) if text.endswith(_FLOAT_MARK) else exact.Decimal(text)
 
 
 def _parse(decoder: json.JSONDecoder, text: str) -> Any:

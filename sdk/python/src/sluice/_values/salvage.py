@@ -9,10 +9,12 @@ from collections.abc import Callable, Mapping
 from decimal import Decimal
 from typing import Any, NoReturn
 
+import pydantic
+
 from .binary import with_parts
 from .codec import Codec, is_its_json, plain
 from .difference import difference
-from .json import decode, encode
+from .json import decode, dump_fields, encode
 from .parts import has_fields, members, parts
 
 LOST = "$lostBySluice"
@@ -37,6 +39,28 @@ def _without(kinds: tuple[type, ...], codec: Codec, result: Any, max_bytes: int)
     except Exception:  # of the type's own validators
         return ""
     return "" if changed or back is None or len(text.encode()) > max_bytes else text
+
+
+def quotable(result: Any) -> Any:
+    """Returns the JSON of a held call's result, whatever private attributes and excluded fields it has.
+
+    Any other part that has no JSON becomes a mark, so that only a quote of that part is parked.
+    """
+    try:
+        document = plain(result, models=True)
+        encode(document).encode()
+        return document
+    except (TypeError, ValueError) as error:
+        lost = {LOST: str(error)}
+    if isinstance(result, pydantic.RootModel):
+        return quotable(result.root)
+    if isinstance(result, pydantic.BaseModel):
+        return dump_fields(result, quotable)
+    if isinstance(result, list | tuple | deque):
+        return list(map(quotable, result))
+    if has_fields(result) or isinstance(result, Mapping):
+        return {str(name): quotable(member) for name, member in members(result)}
+    return lost
 
 
 def restore(codec: Codec, text: str, on_use: Callable[[str], NoReturn]) -> Any:

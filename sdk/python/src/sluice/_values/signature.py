@@ -14,9 +14,8 @@ from .codec import Codec, DoesNotFit, plain
 from .difference import difference, has_empty_default, is_none, with_defaults
 from .json import decode, decode_stored, encode
 from .parts import mark_unset, parts, unset_fields
+from .quotes import is_excused
 from .unset import list_unset, parse_unset, put_back, still_unset
-
-_PLACEHOLDER = "{{sluice:"  # a parameter that holds one cannot be checked, since its value is not known yet
 
 
 class Sent(NamedTuple):
@@ -59,7 +58,7 @@ class Members:
             try:
                 self.codecs[name].round_trip(value)
             except DoesNotFit as error:
-                if _PLACEHOLDER not in self.codecs[name].dump(value):
+                if not is_excused(error.__cause__ or error, decode(self.codecs[name].dump(value))):
                     misfit = f"{name}: {error}"
         members = {name: self.codecs[name].shortened(value) for name, value in values.items()}
         if not unset_fields(values):
@@ -85,10 +84,10 @@ class Members:
 
         for name, value in decode_stored(text).items():
             try:
-                if _PLACEHOLDER not in (spelled := encode({name: value}, ordered=True)):
-                    self._load(load_one, spelled, unset_json)
+                self._load(load_one, encode({name: value}, ordered=True), unset_json)
             except Exception as error:
-                return f"{name}: {error}"
+                if not is_excused(error, value):
+                    return f"{name}: {error}"
         return None
 
     @staticmethod

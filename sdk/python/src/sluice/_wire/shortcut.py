@@ -6,14 +6,13 @@ The commit checks these answers like a transcript's, so a mistake here costs a r
 
 import json
 import re
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from typing import Any
 
 from .. import sluice_pb2 as pb
 
 _MAX_NAME_BYTES = 128
 _MARKER = re.compile(r"\{\{sluice:", re.IGNORECASE)
-_PLACEHOLDER = re.compile(r"\{\{sluice:([\w-]+:)(\d{1,9})(?:\.[\w-]+)*\}\}", re.ASCII)
 _UUID = re.compile(r"[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}")
 _ODD_IN_A_NAME = re.compile(r"[{\x00-\x1f\x7f-\x9f]")
 
@@ -57,10 +56,10 @@ class Shortcut:
         self._arguments = _Members(offered.arguments, offered.required, inner)
         self._paths, self._segments = list(offered.paths), list(offered.segments)
 
-    def accepted(self, arguments_json: str, referable: Callable[[str, int], bool]) -> dict[str, Any] | None:
+    def accepted(self, arguments_json: str) -> dict[str, Any] | None:
         """Returns the arguments if a gateway is sure to find them valid.
 
-        `referable` is given the prefix and the call of each placeholder in them.
+        Only a gateway knows which parts of a result a placeholder may quote.
         """
         if not self.max_bytes or len(arguments_json.encode()) > self.max_bytes:
             return None
@@ -71,7 +70,7 @@ class Shortcut:
             self._arguments.accepts(arguments)
             and all(map(_is_path, map(arguments.get, self._paths)))
             and all(map(_is_segment, map(arguments.get, self._segments)))
-            and ("{{" not in arguments_json or self._references_only(arguments_json, referable))
+            and not _MARKER.search(arguments_json)
         )
         return arguments if valid else None
 
@@ -79,13 +78,6 @@ class Shortcut:
         """Names the record of a call, if the gateway has said how."""
         arguments = json.loads(arguments_json) if self.record_key else None
         return f"{self._record_prefix}{arguments.get(self.record_key)}" if isinstance(arguments, dict) else None
-
-    def _references_only(self, arguments_json: str, referable: Callable[[str, int], bool]) -> bool:
-        for marker in _MARKER.finditer(arguments_json):
-            found = _PLACEHOLDER.match(arguments_json, marker.start())
-            if not (self.held and found and referable(found[1], int(found[2]))):
-                return False
-        return True
 
 
 def shortcuts_of(welcome: pb.Welcome) -> dict[str, Shortcut]:
