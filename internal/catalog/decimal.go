@@ -4,10 +4,12 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/tidwall/gjson"
 	"github.com/tidwall/sjson"
 
+	"sluice/internal/jsonvalue"
 	"sluice/internal/txn/record"
 )
 
@@ -24,6 +26,17 @@ func parseScales(t *table, columns []string) map[string]uint32 {
 		scales[column] = uint32(places)
 	}
 	return scales
+}
+
+// hasMorePlaces reports whether a column with a scale would round a number, which may be sent as a string.
+func hasMorePlaces(value gjson.Result, scale uint32) bool {
+	text := value.Raw
+	if value.Type == gjson.String {
+		text = strings.TrimSpace(value.Str)
+	}
+	mantissa, exponent, _ := strings.Cut(strings.ToLower(jsonvalue.Plain(text)), "e") // which only a huge or a tiny number still has
+	_, fraction, _ := strings.Cut(mantissa, ".")
+	return len(strings.TrimRight(fraction, "0")) > int(scale) || strings.HasPrefix(exponent, "-")
 }
 
 // parseDecimal is parseNumber for an operation with a scale.

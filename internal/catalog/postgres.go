@@ -120,9 +120,12 @@ func (s *SQLTable) check(key string, value []byte) error {
 	if !row.IsObject() {
 		return fmt.Errorf("the value must be an object with the members %v", s.Columns)
 	}
-	for name := range row.ForEach {
+	for name, member := range row.ForEach {
 		if !slices.Contains(s.Columns, name.Str) {
 			return fmt.Errorf("the value has a member %q, but the columns are %v", name.Str, s.Columns)
+		}
+		if scale := s.Scales[name.Str]; scale > 0 && hasMorePlaces(member, scale) {
+			return fmt.Errorf("%s must have at most %d decimal places, or its column would round %.40s", name.Str, scale, member.Raw)
 		}
 	}
 	return checkStorable(value)

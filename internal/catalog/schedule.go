@@ -3,8 +3,11 @@ package catalog
 import (
 	"encoding/json"
 	"fmt"
+	"maps"
 	"regexp"
+	"slices"
 	"sort"
+	"strconv"
 	"strings"
 	"time"
 	_ "time/tzdata" // for machines that have no table of zones
@@ -34,6 +37,7 @@ type Schedule struct {
 	statesOwner     bool
 	owner           string // with its colon, unless it is empty
 	workflow, input string
+	rounded         string // a number of the input that may have lost digits
 	priority        api.Priority
 }
 
@@ -178,6 +182,7 @@ func (c *Catalog) parseSchedule(name string, t *table) *Schedule {
 	if s.workflow == "" || len(s.workflow) > maxScheduledName || strings.ContainsFunc(s.workflow, unicode.IsControl) {
 		t.failf("workflow", "must be the name of a workflow, of 1 to %d bytes", maxScheduledName)
 	}
+	s.rounded = roundedNumber(get[any](t, "input", nil, "a value"))
 	s.statesOwner = t.has("owner")
 	if owner := t.text("owner", ""); ownerPattern.MatchString(owner) {
 		s.owner = owner + ":"
@@ -212,6 +217,32 @@ func (s *Schedule) parseCron(t *table) {
 	case s.Next(time.Unix(0, 0)).IsZero():
 		t.failf("cron", "no day is like %q", s.cron)
 	}
+}
+
+// floatDigits is how many digits of a fraction are sure to outlive TOML, which gives a float for it.
+const floatDigits = 15
+
+// roundedNumber returns a fraction of an input that may have lost digits, or "".
+func roundedNumber(input any) string {
+	var parts []any
+	switch input := input.(type) {
+	case float64:
+		if short, _ := strconv.ParseFloat(strconv.FormatFloat(input, 'g', floatDigits, 64), 64); short != input {
+			return strconv.FormatFloat(input, 'f', -1, 64)
+		}
+	case []any:
+		parts = input
+	case map[string]any:
+		for _, name := range slices.Sorted(maps.Keys(input)) {
+			parts = append(parts, input[name])
+		}
+	}
+	for _, part := range parts {
+		if number := roundedNumber(part); number != "" {
+			return number
+		}
+	}
+	return ""
 }
 
 func (c *Catalog) parseInput(t *table) string {

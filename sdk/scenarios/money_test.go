@@ -49,6 +49,23 @@ func testMoneyWith(t *testing.T, command ...string) {
 	})
 }
 
+func TestAnAddPastWhatItsUnitsCountFailsAndIsNoRefusal(t *testing.T) {
+	t.Parallel()
+	db := pgtest.Start(t)
+	db.Run(t, "CREATE TABLE accounts (name text PRIMARY KEY, balance numeric(30,12) NOT NULL); INSERT INTO accounts VALUES ('ann', 9223000)")
+	tools := strings.NewReplacer("$DATABASE", db.URL, "scale.balance = 2", "scale.balance = 12", "negate = true\n", "").Replace(moneyTools)
+	c, err := client.Dial(t.Context(), client.Config{Gateways: Start(t, Build(t, "sluice/cmd/sluice"), tools).GatewayAddrs()})
+	must(t, err)
+	defer c.Close()
+	_, err = client.Run(t.Context(), c, client.Workflow{ID: "credit"}, func(ctx context.Context, tx *client.Tx) (any, error) {
+		_, err := tx.Call(ctx, "charge", []byte(`{"name":"ann","amount":500}`))
+		return nil, err
+	})
+	if !strings.Contains(fmt.Sprint(err), "past 9223372.036854775807") {
+		t.Errorf("the credit got %v", err)
+	}
+}
+
 func TestGoMoney(t *testing.T) {
 	testMoney(t, func(gateways string) {
 		c, err := client.Dial(t.Context(), client.Config{Gateways: strings.Split(gateways, ",")})

@@ -2,6 +2,7 @@ package run
 
 import (
 	"cmp"
+	"math"
 
 	"sluice/api"
 	"sluice/internal/catalog"
@@ -119,6 +120,9 @@ func (t *Attempt) evaluateRecord(c *Call) (*api.Answer, need) {
 		case isRefused && !record.HasNumber(value, c.Op) && c.Op.Scale > 0:
 			return unfit(api.Errorf(api.Error_INVALID, "%s needs a number of at most 18 digits with %d decimal places, and %s of %s is none",
 				c.Tool.Name, c.Op.Scale, c.Op.Field, b.Resource)), needNothing
+		case isRefused && c.Op.Scale > 0 && record.ExceedsUnits(value, c.Op):
+			return unfit(api.Errorf(api.Error_INVALID, "%s would take %s of %s past %s, the most that an add with %d decimal places can count: "+
+				"change it with a get and a put", c.Tool.Name, c.Op.Field, b.Resource, record.FormatUnits(math.MaxInt64, c.Op.Scale), c.Op.Scale)), needNothing
 		case isRefused && !record.HasNumber(value, c.Op):
 			return unfit(api.Errorf(api.Error_INVALID, "%s needs a 64-bit integer, and %s of %s is none: declare the scale of a numeric column, keep amounts as integers, "+
 				"or change them with a get and a put", c.Tool.Name, cmp.Or(c.Op.Field, "the value"), b.Resource)), needNothing

@@ -31,6 +31,13 @@ func Operand(value []byte, op *wire.Op) (n int64, ok bool) {
 	return ParseUnits(found.Raw, op.Scale)
 }
 
+// ExceedsUnits reports whether an add is refused only because its sum needs more than 64 bits, and by no bound of its own.
+func ExceedsUnits(value []byte, op *wire.Op) bool {
+	n, ok := Operand(value, op)
+	overflowed := (n+op.Delta > n) != (op.Delta > 0)
+	return ok && op.Kind == wire.Op_ADD && overflowed && (op.Delta > 0 && op.Max == nil || op.Delta < 0 && op.Min == nil)
+}
+
 // withOperand returns a value in which Operand finds n.
 func withOperand(value []byte, op *wire.Op, n int64) ([]byte, error) {
 	if op.Field == "" {
