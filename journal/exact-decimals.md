@@ -63,7 +63,7 @@ A model that had not written it read the code, and tried some fifty types and sc
 | Within a union or a `nullable`, an object that left a member to `catch` fitted no choice, so its `z.number()` was given an `ExactNumber`. An outer `catch` hid that | Such an object is looked up in every choice |
 
 A `z.preprocess` that renames a member gets an `ExactNumber`, since no schema lists the old name. A `.catch(0)` on that number [gave 0](bugs/catch-replaces-an-exact-number.md), and such a value is now refused.
-JSON does not tell `Decimal("100")` from 100, so with no type it comes back as an `int`. That and the comparisons are among [the conditions](../docs/conditions.md#10-an-sdk-commits-only-finished-work-and-says-what-happened).
+JSON does not tell `Decimal("100")` from 100, so with no type it comes back as an `int`. That and the comparisons [were later mended in part](bugs/decimal-compares-wrong.md).
 
 What held: an id that 0.4.0 had committed or paused took the same input with marks, including `2.0`, `1e22` and `1e-07`. A paused workflow's typed step was reused. A step with an untyped float argument ran once more, since the mark is in its key.
 Go's decoding and both SDKs' slots were only read, and nothing was found.

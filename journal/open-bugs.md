@@ -34,23 +34,14 @@ Each bug has a test that is expected to fail while the bug is on this page. To c
 
 ## Fractions
 
-- [validator-is-handed-a-float](bugs/validator-is-handed-a-float.md): 19.99 is charged as 1998 cents
-- [decimal-compares-wrong](bugs/decimal-compares-wrong.md): an untyped fraction compares wrongly
-- [floats-mark-reaches-a-customer](bugs/floats-mark-reaches-a-customer.md): a mail says "19.99e0"
-- [tiny-decimals-and-thresholds](bugs/tiny-decimals-and-thresholds.md): a small decimal is sent with an exponent
+- [decimal-compares-wrong](bugs/decimal-compares-wrong.md): an untyped fraction compares wrongly in TypeScript
 
 ## Old snapshots
 
 - [serializable-program-misses-a-booking](bugs/serializable-program-misses-a-booking.md): a SERIALIZABLE program closes an account that has a booked order
 
-## Large decimals
-
-- [decimal-credit-is-refused-within-its-column](bugs/decimal-credit-is-refused-within-its-column.md): a credit that fits its column is refused as out of bounds
-
 ## Quotes
 
-- [quote-hides-a-bad-argument](bugs/quote-hides-a-bad-argument.md): a quote hides a bad argument until after the commit
-- [hidden-field-parks-a-mail](bugs/hidden-field-parks-a-mail.md): a result's hidden field parks the mail that quotes it
 - [null-quote-parks-a-mail](bugs/null-quote-parks-a-mail.md): a quoted member is null, so the mail is parked
 - [optional-result-passes-a-deploy](bugs/optional-result-passes-a-deploy.md): a deploy makes a quoted result optional
 

@@ -14,7 +14,7 @@ import (
 )
 
 func TestAMailQuotesOnlyAColumnThatItsStatementReturns(t *testing.T) {
-	_, c := startWithWallets(t, `[tools.enrol]
+	db, c := startWithWallets(t, `[tools.enrol]
 service = "db"
 tier = "irreversible"
 never_refuses = true
@@ -22,6 +22,7 @@ resources = []
 schema.properties = {}
 request = { sql = "INSERT INTO owners VALUES (gen_random_uuid(), 'Cy') RETURNING name, NULL AS nickname", min_rows = 1 }
 `)
+	db.Run(t, "ALTER TABLE owners ALTER name SET NOT NULL")
 	misspelt := c.begin("misspelt")
 	misspelt.call("enrol", "{}").has("answer.kind", "HELD")
 	misspelt.call("mail", "{'key':'{{sluice:0.rows.0.nmae}}'}").fails(400, "INVALID", "enrol returns")
@@ -41,6 +42,23 @@ request = { sql = "INSERT INTO owners VALUES (gen_random_uuid(), 'Cy') RETURNING
 	if effects, _ := c.shop.seen(); len(effects) != 1 {
 		t.Errorf("the shop has had %q", effects)
 	}
+}
+
+func TestAMailQuotesNoColumnThatIsDeclaredNullable(t *testing.T) {
+	_, c := startWithWallets(t, `[tools.ship]
+service = "db"
+tier = "irreversible"
+never_refuses = true
+resources = []
+schema.properties = {}
+request = { sql = "INSERT INTO owners VALUES ('cy') RETURNING id, name, coalesce(name, 'none') AS shown", min_rows = 1 }
+`)
+	w := c.begin("w")
+	w.call("ship", "{}").has("answer.kind", "HELD")
+	w.call("mail", "{'key':'{{sluice:0.rows.0.name}}'}").fails(400, "INVALID", "coalesce")
+	w.call("mail", "{'key':'{{sluice:0.rows.0.id}}-{{sluice:0.rows.0.shown}}'}").has("answer.kind", "HELD")
+	w.commit().has("outcome.state", "COMMITTED")
+	c.delivered("mail cy-none")
 }
 
 func TestAMailQuotesOnlyWhatAGoFunctionAlwaysReturns(t *testing.T) {

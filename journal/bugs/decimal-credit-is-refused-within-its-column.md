@@ -1,11 +1,13 @@
-# decimal-credit-is-refused-within-its-column: a credit that fits its column is refused as out of bounds
+# decimal-credit-is-refused-within-its-column: a credit with no bound was refused as out of bounds
 
-**Open.** Found at b9791818 by a model that tested the core from outside.
+**Fixed.** Found by a model that tested the core from outside.
 
-**How it showed.** A `numeric(30,12)` balance holds 9,223,000. A credit of 500 with no `max` is refused as out of bounds, and the workflow commits on that no.
+**How it showed.** A `numeric(30,12)` balance held 9,223,000. A credit of 500 with no `max` was refused, and the workflow committed on that no.
 
-**Cause.** `mayAdd` in `txn/record/record.go` takes an overflow of the 64-bit units for a refusal.
+**Cause.** An add counts units in 64 bits, and the gateway reported their overflow as a refusal.
 
-**A fix to try.** Fail the call as unfit, and state the limit.
+**Fix.** The call fails with an error that names the limit, as for a value that is past it already. What replicas decide has not changed.
 
-**Test.** The slow story `slow/record/decimal_credit_is_refused_within_its_column.py`.
+**Test.** `TestAnAddPastWhatItsUnitsCountFailsAndIsNoRefusal`.
+
+**Cost.** None.

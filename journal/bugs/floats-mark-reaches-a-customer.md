@@ -1,11 +1,13 @@
-# floats-mark-reaches-a-customer: a mail says "19.99e0"
+# floats-mark-reaches-a-customer: a mail said "19.99e0"
 
-**Open.** Found at 0693ddee by a model that tested the clients and connectors from outside.
+**Fixed.** Found by a model that tested the clients and connectors from outside.
 
-**How it showed.** TypeScript returns 19.99, and Go passes it on. The mail says "Please pay 19.99e0", and Python reads the record as a float.
+**How it showed.** TypeScript returned 19.99, and Go passed it on. The mail said "Please pay 19.99e0", and Python read the record as a float.
 
-**Cause.** `client/decode.go` keeps the float's mark.
+**Cause.** Go's `json.Number` kept the mark by which the other SDKs tell a float, and a gateway copied a number's text into a request.
 
-**A fix to try.** Strip it there, and for services, records and models.
+**Fix.** Go takes the mark off all that it decodes. A gateway [spells an argument with no exponent](tiny-decimals-and-thresholds.md), whoever sent it. A Go program that copies an answer's raw bytes into a record still stores the mark.
 
-**Test.** The slow story `slow/clients/floats_mark_reaches_a_customer.py`.
+**Test.** `TestAnotherSDKsMarkForAFloatIsNotPassedOn`, `TestANumberReachesAServiceWithNoExponent`, and the slow story `slow/clients/floats_mark_reaches_a_customer.py`.
+
+**Cost.** One search for "e0" in each value that Go decodes. It was not measured.

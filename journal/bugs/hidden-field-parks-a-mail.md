@@ -1,11 +1,13 @@
-# hidden-field-parks-a-mail: a result's hidden field parks the mail that quotes it
+# hidden-field-parks-a-mail: a result's hidden field parked the mail that quoted it
 
-**Open.** Found at 0693ddee by a model that tested the clients and connectors from outside.
+**Fixed.** Found by a model that tested the clients and connectors from outside.
 
-**How it showed.** A function's result has a private attribute or an optional excluded field. The quoted member is there, but the mail is parked. Only the protocol says so.
+**How it showed.** A Python function's result had a private attribute, or an optional excluded field. The quoted member was there, but the mail was parked.
 
-**Cause.** `_result_of` in `sluice/_app/functions.py` drops the whole result.
+**Cause.** A held call's result was dumped by the rule for values that must come back whole, so all of it was dropped.
 
-**A fix to try.** Keep the parts that can be sent.
+**Fix.** It is only ever quoted, so private attributes and excluded fields are left out. Any other part with no JSON, such as a NaN or a secret, becomes a mark. A gateway parks only a quote that would hold a mark.
 
-**Test.** The slow story `slow/clients/hidden_field_parks_a_mail.py`.
+**Test.** `test_a_held_result_keeps_what_can_be_quoted` in `sdk/python/tests/test_exact_values.py`, and the slow story `slow/clients/hidden_field_parks_a_mail.py`.
+
+**Cost.** None for a result that has JSON.

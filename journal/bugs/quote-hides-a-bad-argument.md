@@ -1,11 +1,13 @@
-# quote-hides-a-bad-argument: a quote hides a bad argument until after the commit
+# quote-hides-a-bad-argument: a quote hid a bad argument until after the commit
 
-**Open.** Found at 0693ddee by a model that tested the clients and connectors from outside.
+**Fixed.** Found by a model that tested the clients and connectors from outside.
 
-**How it showed.** A letter has a bad address, and its text quotes the booking. The booking is made, and the mail is parked. Without the quote, the call fails before the commit.
+**How it showed.** A letter had a bad address, and its text quoted the booking. The booking was made, and the mail was parked. Without the quote, the call failed before the commit.
 
-**Cause.** `misfit` in `sluice/_values/signature.py` skips a whole parameter that holds a placeholder.
+**Cause.** Python skipped the check of a whole parameter that held a placeholder.
 
-**A fix to try.** Excuse only errors at the placeholder, as TypeScript does.
+**Fix.** Every parameter is loaded, and `_values/quotes.py` excuses only an error at a placeholder's own place. In a union, one choice must have no other error. Pydantic runs a model's after-validator only if its fields have passed, so a placeholder in an `int` field still hides that one.
 
-**Test.** The slow story `slow/clients/quote_hides_a_bad_argument.py`.
+**Test.** `test_a_quote_excuses_only_its_own_place` in `sdk/python/tests/test_exact_values.py`, and the slow story `slow/clients/quote_hides_a_bad_argument.py`.
+
+**Cost.** A validator of a whole model or list that objects to a placeholder's text now fails the call.

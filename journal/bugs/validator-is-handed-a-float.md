@@ -1,11 +1,13 @@
-# validator-is-handed-a-float: 19.99 is charged as 1998 cents
+# validator-is-handed-a-float: 19.99 was charged as 1998 cents
 
-**Open.** Found at 0693ddee by a model that tested the clients and connectors from outside.
+**Fixed.** Found by a model that tested the clients and connectors from outside.
 
-**How it showed.** A Python hint of `int` or `str` gives its before-validator a binary float. So `int(total * 100)` makes 1998 of 19.99, and that charge commits.
+**How it showed.** A Python hint of `int` or `str` gave its before-validator a binary float. So `int(total * 100)` made 1998 of 19.99, and that charge committed.
 
-**Cause.** `_is_exact` in `sluice/_values/decimals.py` takes any type for a float.
+**Cause.** The codec knew two kinds of place, exact and not, and made a float for every type but `Decimal`.
 
-**A fix to try.** Convert only where the type is `number`.
+**Fix.** A float is made only where the type is a number. Everywhere else a validator gets a `Decimal`, also for a float that another SDK has marked. An agent framework's own tool is still validated by its framework, which parses floats.
 
-**Test.** The slow story `slow/clients/validator_is_handed_a_float.py`.
+**Test.** `test_a_validator_of_an_int_is_handed_a_decimal` in `sdk/python/tests/test_exact_values.py`, and the slow story `slow/clients/validator_is_handed_a_float.py`.
+
+**Cost.** A validator that multiplied its input by a float now raises.
