@@ -8,6 +8,6 @@
 
 **Fix.** All three SDKs ask about every call that has a placeholder. Their own checks of placeholders are deleted.
 
-**Test.** `TestAQuoteIsAskedSinceTheResultMayLackItsPart`, and `test_a_quote_takes_no_shortcut`.
+**Test.** `TestAQuoteIsAskedSinceTheResultMayLackItsPart`, `test_a_quote_takes_no_shortcut`, and the scenario `callsThatMayFailAreAsked`, which every SDK plays.
 
 **Cost.** One round trip to the gateway for each call that quotes, which was not measured. A welcome that lists each tool's sure parts would win it back.

@@ -175,12 +175,13 @@ func callsThatCannotFailAreNotAsked(s stage, v *valve) {
 	v.whileShut(func() {
 		f.call("set", object{"key": s.name + "-2", "value": 5})
 		f.call("take", s.qty(10))
-		f.call("ship", s.text("after "+reference))
+		f.call("ship", s.text("second"))
 	})
+	f.call("ship", s.text("after "+reference)) // a quote could fail, so it is asked
 	equal(s.t, "its own write", f.call("get", s.key()), 0)
 	f.finish(nil)
 	equal(s.t, "repairs", j.committed().Repairs, 0)
-	s.expect(0, "ship(first)", "ship(after ref-"+s.name+")")
+	s.expect(0, "ship(first)", "ship(second)", "ship(after ref-"+s.name+")")
 	equal(s.t, "the other record", s.shop.Value(s.name+"-2"), 5)
 }
 
@@ -220,6 +221,7 @@ func callsThatMayFailAreAsked(s stage, _ *valve) {
 		call("ship", s.text(strings.Replace(held, ":1}}", ":0}}", 1))),
 		call("ship", s.text(strings.Replace(held, ":1}}", ":99}}", 1))),
 		call("ship", s.text(strings.Replace(held, "}}", ".a[0]}}", 1))),
+		call("ship", s.text(strings.Replace(held, "}}", ".misspelt}}", 1))),
 		call("set", s.key()),
 		call("set", s.value(100)),
 		call("set", object{"key": s.name, "value": true}),
