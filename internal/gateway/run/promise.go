@@ -110,8 +110,11 @@ func (t *Attempt) leavesAbsent(a *wire.Access) bool {
 func (t *Attempt) tablesOfRecords(ctx context.Context, tool *catalog.Tool) []string {
 	var reach driver.Reach
 	t.unlocked(func() { reach = t.runner.Relay.Reach(ctx, tool) })
-	name := tool.Records.Table.Name
-	return slices.Compact(slices.Concat(name[len(name)-1:], reach.Tables[:min(1, len(reach.Tables))]))
+	tables := slices.Clone(reach.Tables[:min(1, len(reach.Tables))])
+	if table := tool.Records.Table; table != nil { // the simulator's databases have none
+		tables = append(tables, table.Name[len(table.Name)-1])
+	}
+	return slices.Compact(tables)
 }
 
 // readsBack reports whether a step needs the exact value of a record that an earlier one has written. A default or a trigger could give another after the call.
