@@ -49,6 +49,8 @@ The design had a replay roll back even a prepared transaction that the database 
 | cancel every process on the path that waits for any prepared transaction | The design's. It also cancels one that waits for a call which is simply out, and the bystanders that a migration waits for |
 | **cancel only the nearest that wait for a promise whose apply has begun** | Chosen. The claims say which those are, whichever lane has them |
 
+At first it took the nearest of those that had waited for `deadlock_timeout`. Under a crowded test that was a bystander, which had begun to wait before the migration. Now the nearest is chosen first, and then given its time.
+
 **D. Ending needs only a name.** It needs no tool, no table and only membership in the owner's role. The design would also refuse a file that drops an open promise's tool. That is needless once the apply does not use it.
 
 **E. Receipts say what is missing.** The design has `done` commit what is still prepared. But in a stopped lane nobody knows what the operator was shown, and one who has made all the writes would get them twice.

@@ -29,6 +29,14 @@ func (l *lab) awaitReason(part string, promise uint64, late, earlySteps steps) {
 	})
 }
 
+func (l *lab) awaitOverdueWaiter() {
+	l.Helper()
+	l.await(func() bool {
+		return l.db.Text(l, `SELECT count(*) > 0 FROM pg_locks JOIN pg_stat_activity USING (pid)
+			WHERE datname = current_database() AND waitstart < now() - current_setting('deadlock_timeout')::interval`)[0] == 't'
+	})
+}
+
 func TestAStalledApplyFollowsItsRealBlockers(t *testing.T) {
 	const takeAndRename = "UPDATE stock SET n = n + 1 WHERE k = '%s'; UPDATE customers SET name = 'x' WHERE k = '%s'"
 	checks := map[string]func(*lab){
@@ -48,15 +56,28 @@ func TestAStalledApplyFollowsItsRealBlockers(t *testing.T) {
 			})
 			l.wantIn(first()+second(), "57014")
 		},
+		"and spares a bystander that has waited longer than the program in its way": func(l *lab) {
+			l.startPromising(shopSchema, shopConfig)
+			take, ann := l.promiseTake(1, "customers/ann", "stock/a")
+			bystander := l.meanwhile("UPDATE customers SET name = 'x'")
+			migration := l.outsider("LOCK stock IN SHARE MODE")
+			l.awaitReason("waits for process", 1, take, ann)
+			l.awaitOverdueWaiter()
+			ended := make(chan error, 1)
+			go func() {
+				_, err := migration.Exec(l.Context(), "ALTER TABLE customers ADD note text")
+				ended <- err
+			}()
+			l.awaitApply(1, take, ann)
+			l.wantIn(fmt.Sprint(<-ended), "57014")
+			l.wantIn(bystander(), "<nil>")
+		},
 		"but it only names one that waits for a call": func(l *lab) {
 			l.startPromising(shopSchema, shopConfig)
 			take, ann := l.promiseTake(1, "customers/ann", "stock/a")
 			other, bob := l.promiseTake(2, "customers/bob", "stock/b")
 			result := l.meanwhile("SET application_name = web;" + fmt.Sprintf(takeAndRename, "a", "bob"))
-			l.await(func() bool {
-				return l.db.Text(l, `SELECT count(*) FROM pg_locks JOIN pg_stat_activity USING (pid)
-					WHERE datname = current_database() AND waitstart < now() - current_setting('deadlock_timeout')::interval`) == "1"
-			})
+			l.awaitOverdueWaiter()
 			l.awaitReason("(postgres, web)", 1, take, ann)
 			l.end("accepted", wire.Pass_RELEASE, 2, other, bob)
 			l.wantIn(result(), "<nil>")

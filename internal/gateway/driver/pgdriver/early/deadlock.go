@@ -14,11 +14,13 @@ import (
 //	a migration of the depots waits for a promise's read lock     the promise's late write checks its depot, and waits for the migration
 
 const (
-	// aheadSQL lists the processes $1 and all that they wait for, nearest first. Each has the promises' transactions for which it has waited for deadlock_timeout.
+	// aheadSQL lists the processes $1 and all that they wait for, nearest first. Each has the promises' transactions
+	// that it waits for, and whether it has done so for deadlock_timeout.
 	aheadSQL = `WITH RECURSIVE ` + waitsSQL + `,
 		ahead (pid, depth) AS (SELECT unnest($1::int[]), 1 UNION SELECT unnest(pg_blocking_pids(pid)), depth + 1 FROM ahead WHERE pid <> 0 AND depth < 32)
 		SELECT pid, min(depth), coalesce((SELECT concat_ws(', ', usename, nullif(application_name, '')) FROM pg_stat_activity a WHERE a.pid = ahead.pid), ''),
-			ARRAY(SELECT DISTINCT gid FROM waits WHERE waits.pid = ahead.pid AND waitstart < clock_timestamp() - current_setting('deadlock_timeout')::interval)
+			ARRAY(SELECT DISTINCT gid FROM waits WHERE waits.pid = ahead.pid),
+			EXISTS (SELECT FROM waits WHERE waits.pid = ahead.pid AND waitstart < clock_timestamp() - current_setting('deadlock_timeout')::interval)
 		FROM ahead GROUP BY pid ORDER BY 2, 1`
 	claimedSQL = `SELECT ARRAY(SELECT number || ' ' || substr(lane, length('claims ') + 1) FROM sluice_verdicts WHERE kind = 'CLAIM')`
 
@@ -32,6 +34,7 @@ type process struct {
 	pid, depth int32
 	who        string
 	awaits     []string
+	isOverdue  bool
 }
 
 func (p process) String() string {
@@ -60,7 +63,9 @@ func (b *Books) Unblock(ctx context.Context, promise Promise, blockers []int32) 
 		if !slices.ContainsFunc(p.awaits, isApplying) || nearest != 0 && p.depth > nearest {
 			continue
 		}
-		nearest = p.depth
+		if nearest = p.depth; !p.isOverdue { // one that is further ahead may have waited longer, and be only a bystander
+			continue
+		}
 		if failure := b.cancel(ctx, p.pid); hasCode(failure, insufficientPrivilege) {
 			text += fmt.Sprintf("; %s waits for a promise in turn, and the role may not cancel that: run SELECT pg_cancel_backend(%d), and grant pg_signal_backend", p, p.pid)
 		} else {
@@ -75,7 +80,7 @@ func (b *Books) ahead(ctx context.Context, blockers []int32) (all []process, _ e
 	defer rows.Close()
 	for rows.Next() {
 		var p process
-		if err := rows.Scan(&p.pid, &p.depth, &p.who, &p.awaits); err != nil {
+		if err := rows.Scan(&p.pid, &p.depth, &p.who, &p.awaits, &p.isOverdue); err != nil {
 			return nil, err
 		}
 		all = append(all, p)
