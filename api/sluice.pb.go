@@ -2702,8 +2702,8 @@ type ToolDeclaration struct {
 	// It is no part of the contract, so a worker may add or change it. Where no worker has stated it, it is true.
 	UndoLeavesTrace *bool  `protobuf:"varint,1000,opt,name=undo_leaves_trace,json=undoLeavesTrace,proto3,oneof" json:"undo_leaves_trace,omitempty"`
 	Isolation       string `protobuf:"bytes,1300,opt,name=isolation,proto3" json:"isolation,omitempty"` // of a read: "snapshot", which is a part of the contract, or "claim", which is the same as none
-	// The JSON Schema of an irreversible function's result. A placeholder may quote only what this requires, and does not let be null.
-	// It is no part of the contract.
+	// The JSON Schema of the result of a function that changes something. A placeholder may quote only what this requires, and does not let be null.
+	// A worker may leave it out. Two that give it must agree on its members, as on a contract.
 	ResultSchemaJson string                       `protobuf:"bytes,10100,opt,name=result_schema_json,json=resultSchemaJson,proto3" json:"result_schema_json,omitempty"`
 	ApprovalAbove    []*ToolDeclaration_Threshold `protobuf:"bytes,12801,rep,name=approval_above,json=approvalAbove,proto3" json:"approval_above,omitempty"` // with approval_ms
 	// The optional arguments that the function has gained beside workers which lack them. Only the cluster sets this.
@@ -2901,7 +2901,7 @@ type Invocation struct {
 	Workflow      string                 `protobuf:"bytes,7,opt,name=workflow,proto3" json:"workflow,omitempty"`                       // the cluster's id of the workflow that made the call. Empty for a read
 	Ticket        []byte                 `protobuf:"bytes,8,opt,name=ticket,proto3" json:"ticket,omitempty"`                           // opaque; empty for a read
 	// Run nothing, and return the arguments with their defaults filled in, or null if they have them all.
-	// For an irreversible function, return null, or REFUSED if the function could not be given the arguments.
+	// For an irreversible function that does not decide, return REFUSED if the function could not be given the arguments.
 	// It is asked only of a worker that has registered with completes.
 	Complete         bool                `protobuf:"varint,9,opt,name=complete,proto3" json:"complete,omitempty"`
 	UnsetJson        string              `protobuf:"bytes,1040,opt,name=unset_json,json=unsetJson,proto3" json:"unset_json,omitempty"`                       // of arguments_json: see "Unset fields"

@@ -95,6 +95,8 @@ type Function[In, Out any] struct {
 	name   string
 	repeat bool
 	schema *jsonschema.Schema // nil unless it follows from In
+	// isStored is true of a reversible function, whose result may have come from another release.
+	isStored bool
 }
 
 // Configured gives types to a tool of the cluster's configuration, or to another worker's function. Out is [Placeholder] if it is held.
@@ -137,7 +139,11 @@ func (f Function[In, Out]) Call(ctx context.Context, tx *Tx, input In) (value Ou
 	if err != nil {
 		return value, fmt.Errorf("the arguments of %s: %w", f.name, err)
 	}
-	return Call[Out](ctx, tx, f.name, json.RawMessage(withEmptyMaps(document(arguments), f.schema)))
+	decodeResult := decode
+	if f.isStored {
+		decodeResult = decodeStored
+	}
+	return callAndDecode[Out](ctx, tx, f.name, json.RawMessage(withEmptyMaps(document(arguments), f.schema)), decodeResult)
 }
 
 func declare[In, Out any](app *App, t Tool, tier string, fn func(context.Context, In) (Out, error), undo func(context.Context, Out, In) error) Function[In, Out] {
@@ -158,7 +164,7 @@ func declare[In, Out any](app *App, t Tool, tier string, fn func(context.Context
 		tier = "deciding"
 	}
 	var resultSchema string
-	if tier == "irreversible" || tier == "deciding" {
+	if tier != "read" {
 		resultSchema = resultSchemaOf[Out]()
 	}
 	app.declarations = append(app.declarations, &api.Declaration{Kind: &api.Declaration_Tool{Tool: &api.ToolDeclaration{
@@ -226,7 +232,7 @@ func declare[In, Out any](app *App, t Tool, tier string, fn func(context.Context
 		}
 		return value, nil
 	}
-	return Function[In, Out]{app, name, t.Repeat, derived}
+	return Function[In, Out]{app, name, t.Repeat, derived, tier == "reversible"}
 }
 
 func runUndo[In, Out any](ctx context.Context, invocation *api.Invocation, undo func(context.Context, Out, In) error, input In) ([]byte, error) {
@@ -234,7 +240,12 @@ func runUndo[In, Out any](ctx context.Context, invocation *api.Invocation, undo 
 	if invocation.ResultJson == "" {
 		return nil, Refuse(fmt.Sprintf("the undo of %s needs the call's result, which was lost", invocation.Name), nil)
 	}
-	if err := decodeForUndo([]byte(invocation.ResultJson), &result); err != nil {
+	stored := []byte(invocation.ResultJson)
+	err := decodeForUndo(stored, &result)
+	if err == nil {
+		err = checkNoneLacked(stored, &result)
+	}
+	if err != nil {
 		return nil, Refuse(fmt.Sprintf("the call's result does not fit a %T: %v", result, err), nil)
 	}
 	return []byte("null"), undo(ctx, result, input)

@@ -72,6 +72,10 @@ func (p Placeholder) Ref(path string) string {
 // No number in the answer is rounded: if a float64 cannot hold one, an `any` gets a [json.Number].
 // An answer that does not fit T aborts the attempt, because the call has been made.
 func Call[T any](ctx context.Context, tx *Tx, tool string, arguments any) (T, error) {
+	return callAndDecode[T](ctx, tx, tool, arguments, decode)
+}
+
+func callAndDecode[T any](ctx context.Context, tx *Tx, tool string, arguments any, decode func(data []byte, into any) error) (T, error) {
 	var value T
 	raw, err := encode(arguments)
 	if err != nil {

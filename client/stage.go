@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"regexp"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -98,8 +99,13 @@ func (w Woke) Refused() bool {
 }
 
 // Answer decodes what the one held call of a tool was answered. It is an error unless that is known.
+// If the tool is a function that was not called, another version of it counts, provided that its answer has all of into's members.
 func (w Woke) Answer(tool string, into any) error {
-	calls := w.show(slices.DeleteFunc(slices.Clone(w.effects), func(e *api.Ending) bool { return e.Name != tool }))
+	calls := slices.DeleteFunc(slices.Clone(w.effects), func(e *api.Ending) bool { return e.Name != tool })
+	if len(calls) == 0 {
+		calls = slices.DeleteFunc(slices.Clone(w.effects), func(e *api.Ending) bool { return unversioned(e.Name) != unversioned(tool) })
+	}
+	calls = w.show(calls)
 	switch {
 	case len(calls) != 1:
 		return api.Errorf(api.Error_INVALID, "this stage has waited for %d held calls of %s: use Effects", len(calls), tool)
@@ -110,5 +116,13 @@ func (w Woke) Answer(tool string, into any) error {
 	case calls[0].TooLarge:
 		return api.Errorf(api.Error_INVALID, "this stage has no answer of %s, since that is too large", tool)
 	}
-	return decode([]byte(cmp.Or(calls[0].ResultJson, "null")), into)
+	answer := []byte(cmp.Or(calls[0].ResultJson, "null"))
+	if calls[0].Name == tool {
+		return decode(answer, into)
+	}
+	return decodeStored(answer, into)
 }
+
+var versionSuffix = regexp.MustCompile(`-v([2-9]|[1-9]\d+)$`)
+
+func unversioned(tool string) string { return versionSuffix.ReplaceAllString(tool, "") }

@@ -109,17 +109,24 @@ func TestAStepRunsAgainIfItsTypeWouldDropAPartOfItsRecord(t *testing.T) {
 	type refund struct{ Cents, Tax int }
 	type renamed struct{ Amount, Tax int }
 	type wider struct{ Cents, Tax, Fee int }
+	type nullable struct {
+		Cents, Tax int
+		Fee        *int
+	}
 	type terser struct {
 		Cents int
 		Tax   int `json:",omitempty"`
 	}
 	old := refund{Cents: 4200}
 	for name, right := range map[string]bool{
-		"a renamed field":        !isReusedAs[renamed](t, old),
-		"a renamed inner field":  !isReusedAs[map[string][]renamed](t, map[string][]refund{"ada": {old}}),
-		"a new field":            isReusedAs[wider](t, old),
-		"a field now left out":   isReusedAs[terser](t, old),
-		"a member never decoded": isReusedAs[withTotal](t, withTotal{4200}),
+		"a renamed field":             !isReusedAs[renamed](t, old),
+		"a renamed inner field":       !isReusedAs[map[string][]renamed](t, map[string][]refund{"ada": {old}}),
+		"a new field":                 !isReusedAs[wider](t, old),
+		"a new pointer":               !isReusedAs[nullable](t, old),
+		"a null that is now a number": !isReusedAs[wider](t, nullable{Cents: 4200}),
+		"an unchanged null":           isReusedAs[nullable](t, nullable{Cents: 4200}),
+		"a field now left out":        isReusedAs[terser](t, old),
+		"a member never decoded":      isReusedAs[withTotal](t, withTotal{4200}),
 	} {
 		if !right {
 			t.Errorf("the step was wrongly reused, or wrongly run again, with %s", name)

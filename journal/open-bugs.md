@@ -16,20 +16,8 @@ Each bug has a test that is expected to fail while the bug is on this page. To c
 - [sound-restore-parks-every-commit](bugs/sound-restore-parks-every-commit.md): a sound dump's restore parks every commit as lost
 - [order-breaks-a-restore](bugs/order-breaks-a-restore.md): one order makes a restore into an empty database fail
 
-## Deploys
-
-- [deploy-empties-a-charges-result](bugs/deploy-empties-a-charges-result.md): after a deploy, a refund is sent with an empty id
-- [deploy-changes-a-committed-call](bugs/deploy-changes-a-committed-call.md): after a deploy, a committed 500 USD is paid as 500 EUR
-- [new-field-of-a-step-is-zero](bugs/new-field-of-a-step-is-zero.md): after a deploy, a step's new field reads as zero
-- [new-version-parks-an-old-stage](bugs/new-version-parks-an-old-stage.md): a function's new version parks the stage that refunds
-
-## Validators of undos
-
-- [undo-runs-the-calls-validator](bugs/undo-runs-the-calls-validator.md): an undo runs its call's validators again
-
 ## Added arguments
 
-- [dropped-argument-freezes-a-function](bugs/dropped-argument-freezes-a-function.md): a rolled-back worker keeps the newer release's `repeat`
 - [rollback-strands-a-refund](bugs/rollback-strands-a-refund.md): after a rollback, refunds wait for the withdrawn release
 
 ## Fractions

@@ -65,7 +65,7 @@ func (d Declared) beyond(other Declared) (names []string, areAll bool) {
 		}
 	}
 	slices.Sort(names)
-	return names, len(names) > 0 && asJSON(d.contractWithout(names)) == asJSON(other.contract) && d.result.difference(other.result) == ""
+	return names, len(names) > 0 && asJSON(d.contractWithout(names)) == asJSON(other.contract) && d.resultDifference(other) == ""
 }
 
 // precedes reports whether d is a stored function as it was before some of its added arguments.
@@ -75,7 +75,7 @@ func (d Declared) precedes(stored Declared) bool {
 }
 
 // Beside returns a worker's declarations as they can stand beside those that a cluster has, with no contract replaced.
-// One that only adds optional arguments says which. One that only lacks added arguments gives way to the stored one.
+// One that only adds optional arguments says which. One that only lacks added arguments takes the stored one's.
 func Beside(present, own []*api.Declaration) []*api.Declaration {
 	stored := map[string]*api.Declaration{}
 	for _, declaration := range present {
@@ -94,7 +94,9 @@ func Beside(present, own []*api.Declaration) []*api.Declaration {
 			wider.AddedArguments = slices.Concat(earlier.added, names)
 			wider.ResultSchemaJson = cmp.Or(found.GetTool().ResultSchemaJson, wider.ResultSchemaJson) // as in reworded
 		} else if d.precedes(earlier) {
-			own[i] = found
+			own[i] = wire.Copy(declaration) // whose word on all but the arguments still counts
+			narrower := own[i].GetTool()
+			narrower.SchemaJson, narrower.AddedArguments = found.GetTool().SchemaJson, found.GetTool().AddedArguments
 		}
 	}
 	return own

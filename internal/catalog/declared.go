@@ -256,7 +256,7 @@ func MergeDeclarations(present, own []*api.Declaration, describe bool) Merge {
 		earlier := Describe(present[i])
 		if len(d.added) > len(earlier.added) { // it comes from Beside
 			m.noteFunction(declaration)
-		} else if difference := cmp.Or(d.Difference(earlier), d.result.difference(earlier.result)); difference != "" {
+		} else if difference := cmp.Or(d.Difference(earlier), d.resultDifference(earlier)); difference != "" {
 			m.Differences = append(m.Differences, d.Path()+": "+difference)
 			m.noteFunction(declaration)
 			if earlier.Service() != "" {

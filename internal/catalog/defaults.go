@@ -59,10 +59,10 @@ func hasOptionalMember(part any) bool {
 	return false
 }
 
-// Completion returns the read by which a worker fills in the defaults of a reversible function's call (F5).
+// Completion returns the read by which a worker fills in the defaults of a call of a reversible or a deciding function (F5).
 // It is nil for any other call, and for one that is known to leave nothing out.
 func (c *Call) Completion() *Call {
-	if c.Tool.Service.Driver != DriverWorker || c.Tool.Tier != Reversible {
+	if c.Tool.Service.Driver != DriverWorker || c.Tool.Tier == Read || c.Tool.CheckedByWorker() {
 		return nil
 	}
 	optional, given := c.Tool.Service.optional, 0
@@ -86,7 +86,7 @@ func (t *Tool) CheckedByWorker() bool {
 	return t.Tier == Irreversible && t.Service.Driver == DriverWorker && t.Decider() == ""
 }
 
-// WorkerCheck returns the read by which a worker checks the arguments of a call of such a function (F6).
+// WorkerCheck returns the read by which a worker checks the arguments of a call of such a function (F6), and fills in its defaults.
 func (c *Call) WorkerCheck() *Call {
 	tool := &Tool{Name: c.Tool.Name, Service: c.Tool.Service, Tier: Read, Request: c.Tool.Request, Completes: true, Checks: true}
 	return &Call{Tool: tool, Arguments: c.Arguments}
@@ -102,4 +102,16 @@ func (c *Call) Completed(value []byte) ([]byte, *api.Error) {
 			c.Tool.Name, len(value), c.Tool.maxArguments)
 	}
 	return value, nil
+}
+
+// CompletedHeld is Completed for a held call. It is nil unless the value has the call's placeholders, and will be taken after the commit.
+func (c *Call) CompletedHeld(value []byte) ([]byte, *api.Error) {
+	completed, err := c.Completed(value)
+	if err != nil || bytes.Equal(completed, c.Arguments) {
+		return nil, err
+	}
+	if again, misfit := c.Tool.bind(string(completed)); misfit == nil && len(again.References) == len(c.References) {
+		return again.Arguments, nil
+	}
+	return nil, nil
 }

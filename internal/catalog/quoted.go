@@ -109,13 +109,12 @@ func (r resultSchema) has(path string) bool {
 	return has(root, path)
 }
 
-// difference names a member that only one of two results is sure to have. A worker that promises no result differs from none,
-// so that a function can gain its type in a rolling change. Otherwise a result is as fixed as a contract:
+// difference names a member that only one of two results is sure to have. Otherwise:
 //
 //	a new worker's result gains a member, and its workflow quotes that     an old worker runs the call, and the mail is parked
 func (r resultSchema) difference(earlier resultSchema) string {
-	if r == earlier || !r.has("") || !earlier.has("") {
-		return ""
+	if r.has("") != earlier.has("") {
+		return "whether its result may be null"
 	}
 	own, allOwn := r.required()
 	others, allOthers := earlier.required()

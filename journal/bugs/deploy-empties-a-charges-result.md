@@ -1,11 +1,24 @@
 # deploy-empties-a-charges-result: after a deploy, a refund is sent with an empty id
 
-**Open.** Found at 0693ddee by a model that tested the clients and connectors from outside.
+**Fixed.** Found at 0693ddee by a model that tested the clients and connectors from outside.
 
 **How it showed.** A release renames a member of a reversible function's result while charges stand, and is admitted. Go and TypeScript then refund an empty id and report success, so the charge stays. They also commit a resumed order with an empty charge id. Python parks the refund.
 
 **Cause.** Only irreversible functions declare a result, so `internal/catalog/declared.go` sees no change.
 
-**A fix to try.** Put every result's shape in the contract while calls stand.
+**Fix.** A reversible function declares its result too, and two declarations must agree on its shape: the members at every depth, and their kinds (`internal/catalog/resultshape.go`). So such a release is refused while the old one runs or its calls stand, and is told to raise its version.
+As a second guard, Go refuses a stored result that lacks a member which its type always writes. Pydantic does that already.
 
-**Test.** The slow story `slow/clients/deploy_empties_a_charges_result.py`.
+TypeScript has no types at run time, so it takes the option `returns`. Without that, an object of a stored result throws when a member that it lacks is read, unless this process's own function has returned an object with just those members. The refund then stays owed, and the order does not commit, until the old release is back.
+
+**Rejected.**
+
+- To compare the whole schemas, as for arguments. Go's slices may be null and Python's lists may not, so twins in two languages would be refused.
+- To require `returns` in TypeScript. Whether a result is an object shows only after the effect, and every existing function would have been refused.
+- To take a digest of the function's source for its shape. Any change of code would then need a new version, and a helper's change is missed.
+
+**What remains.** A TypeScript release with no `returns` is still admitted. The script's TypeScript worker therefore now declares it, and with `--untyped` it demands that no empty id is refunded or committed.
+
+**Test.** `TestTheShapeOfAResultIsAsFixedAsAContract` in `internal/catalog`, `TestAnUndoIsNotGivenAZeroForAMemberThatItsResultLacks` in `client`, `test_a_release_cannot_rename_a_member_of_a_reversible_result` in `sdk/python/tests/test_releases.py`, and `sdk/typescript/test/releases.test.ts`. The slow story is `slow/clients/deploy_empties_a_charges_result.py`.
+
+**Cost.** To add a member to a result needs a new version. In TypeScript with no `returns`, a process that has just started fails a try when it reads an optional member that a stored result lacks.

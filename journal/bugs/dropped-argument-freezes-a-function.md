@@ -1,11 +1,13 @@
-# dropped-argument-freezes-a-function: a rolled-back worker keeps the newer release's `repeat`
+# dropped-argument-freezes-a-function: a release that lacks an added argument had its whole declaration ignored
 
-**Open.** Found at b9791818 by a model that tested the clients and connectors from outside.
+**Fixed.** Found by a model that tested the clients from outside.
 
-**How it showed.** Release 2 adds an optional argument. Release 3 lacks it, and also takes away `repeat=True`. The cluster keeps release 2's whole declaration, so a repeated charge commits twice.
+**How it showed.** One release added an optional argument. The next took that out again, and also took away `repeat=True`. The cluster kept the first one's declaration, so another program's repeated charge committed twice.
 
-**Cause.** `catalog/added.go` discards all of the worker's declaration for the stored one.
+**Cause.** `Beside` put the stored declaration in the place of a worker's that only lacked added arguments.
 
-**A fix to try.** Take only the schema and the added arguments from the stored one.
+**Fix.** Such a worker takes only the stored arguments, and keeps its word on all else. The argument stays listed until the contract next changes, since calls that give it may be owed (F8).
 
-**Test.** The slow story `slow/clients/dropped_argument_freezes_a_function.py`.
+**Test.** `TestAWorkerThatLacksAnAddedArgumentStillHasItsSayOnRepeats` in `internal/catalog`.
+
+**Cost.** None.

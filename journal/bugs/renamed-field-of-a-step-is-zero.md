@@ -23,7 +23,7 @@ Two ways would have needed no declaration. A digest of the function's source mis
 
 ## What is left
 
-- A field that is new is still zero, or has its default, as in an input.
+- A field that is new was still zero, until [new-field-of-a-step-is-zero](new-field-of-a-step-is-zero.md).
 
 ## Cost
 

@@ -92,7 +92,7 @@ func TestTypeScriptClient(t *testing.T) {
 // TestTypeScriptRules runs the SDK's own tests of each rule of the contract.
 func TestTypeScriptRules(t *testing.T) {
 	t.Parallel()
-	for _, name := range []string{"handles", "records", "sloppy", "steps", "ai", "agent_ends", "agent_errors", "bundle", "values", "same_value", "fidelity", "fractions", "held", "durable", "tries", "woke", "approver"} {
+	for _, name := range []string{"handles", "records", "sloppy", "steps", "ai", "agent_ends", "agent_errors", "bundle", "values", "same_value", "fidelity", "fractions", "held", "durable", "tries", "woke", "approver", "releases"} {
 		t.Run(name, func(t *testing.T) { testInShop(t, name+".test.js", time.Minute) })
 	}
 }

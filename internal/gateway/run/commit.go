@@ -302,6 +302,8 @@ func (t *Attempt) payload(c *Call, referenced ...string) []byte {
 	payload.KeyForm = t.runner.Relay.KeyFormFor(c.Tool.Service)
 	if c.reversible != nil {
 		payload.Hold = t.pendingCall(c).GetResult().GetValue()
+	} else if c.completed != nil {
+		payload.Arguments = c.completed
 	}
 	if len(referenced) > 0 {
 		payload.ReferencedPaths = referenced

@@ -30,7 +30,7 @@ func (t *Attempt) FactBytes() int {
 	for _, calls := range [][]*Call{t.calls, t.previous} {
 		for _, c := range calls {
 			if c != nil {
-				bytes += c.shown.SizeVT() + c.latest.SizeVT() + len(c.vetted.GetBefore())
+				bytes += c.shown.SizeVT() + c.latest.SizeVT() + len(c.vetted.GetBefore()) + len(c.completed)
 			}
 		}
 	}

@@ -75,3 +75,9 @@ def test_to_pickle_woke_counts_as_reading():
     twin = copy.deepcopy(woke)
     assert not seen
     assert pickle.loads(pickle.dumps(twin)).refused("book") and seen == [True]
+
+
+def test_a_stage_knows_another_version_of_a_function():
+    effects = [Ending("FAILED", "book", "", None, False, ""), Ending("DONE", "pay-v2", "", 2, False, "")]
+    woke = Woke(False, None, [*effects, Ending("DONE", "pay-v3", "", 3, False, "")], [], None)
+    assert (woke.refused("book-v2"), woke.refused("pay"), woke.answer("pay-v3")) == (True, False, 3)

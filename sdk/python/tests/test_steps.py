@@ -331,7 +331,7 @@ def test_a_step_whose_type_has_changed_is_run_again():
 
 
 @pytest.mark.parametrize(
-    ("fields", "reused"), [(["amount"], False), (["cents", "tax"], True), (["cents"], True)], ids=str
+    ("fields", "reused"), [(["amount"], False), (["cents", "tax"], False), (["cents"], True)], ids=str
 )
 @pytest.mark.parametrize("more", [{}, {"id": "a member of the provider's own"}], ids=["", "a dict with more members"])
 def test_renamed_field_of_a_step_is_zero(fields, reused, more):
@@ -351,6 +351,25 @@ def test_renamed_field_of_a_step_is_zero(fields, reused, more):
     runs, old, new = [], release(["cents"]), release(fields)
     assert with_a_repair(refund) == [4200, 4200]
     assert len(runs) == (1 if reused else 2)
+
+
+@pytest.mark.parametrize("default", [0, None, []], ids=str)
+@pytest.mark.parametrize("is_new", [False, True])
+def test_only_a_default_that_the_step_has_not_heard_of_runs_it_again(default, is_new):
+    def release(**more):
+        kind = pydantic.create_model("Price", cents=(int, ...), note=(str | None, None), **more)
+
+        def assess() -> kind:
+            return kind(cents=next(serial))
+
+        return new_app().recorded(pure=True)(assess)
+
+    async def price(tx):
+        return (await (old if is_new and tx.run == 1 else new)(tx)).cents
+
+    old, new = release(), release(tax=(int | list[int] | None, default))
+    first, second = with_a_repair(price)
+    assert (first != second) == is_new
 
 
 def test_a_step_is_reused_if_a_validator_reads_a_member_under_another_name():

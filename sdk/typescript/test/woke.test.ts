@@ -19,3 +19,7 @@ test("only a look at a failed call counts as reading of it", () => {
   assert.deepEqual([woke.timedOut, woke.refused("insert"), looks], [false, false, 0]);
   assert.deepEqual([woke.refused("book"), woke.refused(), woke.effects.length, looks], [true, true, 2, 3]);
 });
+
+test("a stage knows another version of a function", () => {
+  assert.equal(new Woke(told, () => {}).refused({ tool: "book-v2" }), true);
+});

@@ -6,11 +6,12 @@ import { handleOf } from "../handle/handle.js";
 import { valueIn } from "../run/answer.js";
 import type { Tx } from "../run/tx.js";
 import { holesOf, misfitOf, respellings } from "../values/arguments.js";
-import { defaultedMember, withAllDefaults, withItsDefaults } from "../values/defaults.js";
+import { defaultedMember, hasOptionalMember, withAllDefaults, withDeclaredDefaults, withItsDefaults } from "../values/defaults.js";
 import { decode, decodeReturned, encode, snapshot, throughJson, wellFormed } from "../values/json.js";
 import { requireLoadable } from "../values/lapse.js";
 import { guardLostParts, salvage } from "../values/salvage.js";
 import { jsonSchemaOf, markedFor, parseInput, type Schema } from "../values/schema.js";
+import { Shapes } from "../values/shapes.js";
 import { checkInput, difference, encodeResult, finished, refuseGenerator } from "../values/values.js";
 import { maxResultBytes, type Registry, ResultLost, Unrun, withinLimit } from "../worker/host.js";
 
@@ -77,6 +78,8 @@ export interface IrreversibleOptions extends ChangeOptions {
 export interface ReversibleOptions<Input, Result> extends ChangeOptions {
   /** Is given the function's result, as it comes back from JSON, and then its input. It may run in any worker. */
   undo: (result: Result, input: Input, invocation: Invocation) => unknown;
+  /** Describes its result, so that a release which changes that is refused while calls stand. Without it, to read a member that another release's result lacks is an error. */
+  returns?: Schema<any, any>;
   /** Parses the undo's input in place of the function's schema. It is needed if that runs code of yours, as refine and transform do, which may refuse the input later. It may convert, and must not check. */
   undoSchema?: Schema<any, Input>;
   /**
@@ -111,7 +114,7 @@ type Options = Partial<ReversibleOptions<any, any> & IrreversibleOptions>;
 
 const readKeys = ["description", "version", "resources", "timeoutMs"];
 const changeKeys = [...readKeys, "dedupe", "remembersRefusals", "keyLifetimeMs", "approvalMs", "approvalAbove", "repeat"];
-const optionKeys = { read: [...readKeys, "isolation"], irreversible: [...changeKeys, "decides", "neverRefuses", "mayRefuse", "returns"], reversible: [...changeKeys, "undo", "undoSchema", "undoLeavesTrace"] };
+const optionKeys = { read: [...readKeys, "isolation"], irreversible: [...changeKeys, "decides", "neverRefuses", "mayRefuse", "returns"], reversible: [...changeKeys, "undo", "undoSchema", "undoLeavesTrace", "returns"] };
 
 /** Declares a function, and returns what calls it. A tool's arguments are an object, so any other input is its member "input". */
 export function addFunction(app: Registry, tier: Tier, name: string, schema: Schema<any, any>, fn: (input: any, invocation: Invocation) => unknown, options: Options = {}): HostedFunction<any, any> {
@@ -128,6 +131,9 @@ export function addFunction(app: Registry, tier: Tier, name: string, schema: Sch
 
   const holes = holesOf(options.resources).map((hole) => (isObject ? hole : hole.slice(1)));
   const isHeld = tier === "irreversible" && !options.decides; // so it runs after the commit, when a refusal is too late
+  const hasDefaults = hasOptionalMember(JSON.parse(schemaJson));
+  const shapes = tier === "reversible" && !options.returns ? new Shapes(tool) : undefined;
+  const guarded = (stored: unknown) => (shapes ? shapes.guard(stored) : stored);
 
   const givenOf = (invocation: pb.Invocation): unknown => {
     const args = decode(invocation.argumentsJson);
@@ -142,7 +148,7 @@ export function addFunction(app: Registry, tier: Tier, name: string, schema: Sch
 
   /** Returns the arguments with their defaults, for a caller that does not have the function, such as a model. */
   const complete = async (invocation: pb.Invocation): Promise<string> => {
-    const filled = await withAllDefaults(schema, givenOf(invocation), path).catch(() => undefined); // the call itself will say what is wrong
+    const filled = await withAllDefaults(schema, givenOf(invocation), path).catch(() => (tier === "irreversible" ? withDeclaredDefaults(schema, givenOf(invocation), path) : undefined)); // the call itself will say what is wrong
     if (filled === undefined || isDeepStrictEqual(filled, givenOf(invocation))) return "null";
     const sent = markedFor(schema, filled);
     return encode(isObject ? sent : { input: sent }, path);
@@ -153,12 +159,12 @@ export function addFunction(app: Registry, tier: Tier, name: string, schema: Sch
     if (first) throw new Unrun(`${first.hole.join(".") || "its input"} names a resource of ${tool}, so it must be spelled ${encode(first.spelling, path)}`);
   };
 
-  /** Checks a held call for a caller that does not have the function. */
+  /** Checks a held call for a caller that does not have the function, and fills in its defaults. */
   const checkHeld = async (invocation: pb.Invocation): Promise<string> => {
     const misfit = await misfitOf(schema, givenOf(invocation));
     if (misfit) throw new Refused(`the arguments do not fit the schema of ${tool}: ${misfit}`);
     await requireOneSpelling(invocation);
-    return "null";
+    return hasDefaults ? complete(invocation) : "null";
   };
 
   /** Returns the input to send, in which each argument that names a resource is spelled as its schema gives it. */
@@ -194,10 +200,12 @@ export function addFunction(app: Registry, tier: Tier, name: string, schema: Sch
       if (!isHeld) await requireOneSpelling(invocation);
       const result = finished(await fn(input, given), tool);
       await awaitParts(result, tool);
-      return resultOf(tier, result);
+      const json = resultOf(tier, result);
+      shapes?.note(decodeReturned(json));
+      return json;
     }
     if (!invocation.resultJson) throw new Refused(`the undo of ${tool} needs the call's result, which was lost`);
-    const result = guardLostParts(decodeReturned(invocation.resultJson), (message) => new Refused(message));
+    const result = guarded(guardLostParts(decodeReturned(invocation.resultJson), (message) => new Refused(message)));
     const undone = finished(await options.undo!(result, input, given), `the undo of ${tool}`);
     await awaitParts(undone, `the undo of ${tool}`);
     return "null";
@@ -217,7 +225,7 @@ export function addFunction(app: Registry, tier: Tier, name: string, schema: Sch
         const sent = markedFor(schema, tier === "reversible" ? withItsDefaults(schema, spelled, path) : spelled);
         return isObject ? (sent ?? {}) : { input: sent };
       };
-      return valueIn(await handle.send(tool, { prepare }, { repeat }));
+      return guarded(valueIn(await handle.send(tool, { prepare }, { repeat })));
     });
   };
   return Object.assign(call, { tool, description, schema, repeat, changesNothing: tier === "read" });

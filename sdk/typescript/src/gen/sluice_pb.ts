@@ -898,8 +898,8 @@ export type ToolDeclaration = Message<"sluice.v1.ToolDeclaration"> & {
   isolation: string;
 
   /**
-   * The JSON Schema of an irreversible function's result. A placeholder may quote only what this requires, and does not let be null.
-   * It is no part of the contract.
+   * The JSON Schema of the result of a function that changes something. A placeholder may quote only what this requires, and does not let be null.
+   * A worker may leave it out. Two that give it must agree on its members, as on a contract.
    *
    * @generated from field: string result_schema_json = 10100;
    */
@@ -1015,7 +1015,7 @@ export type Invocation = Message<"sluice.v1.Invocation"> & {
 
   /**
    * Run nothing, and return the arguments with their defaults filled in, or null if they have them all.
-   * For an irreversible function, return null, or REFUSED if the function could not be given the arguments.
+   * For an irreversible function that does not decide, return REFUSED if the function could not be given the arguments.
    * It is asked only of a worker that has registered with completes.
    *
    * @generated from field: bool complete = 9;

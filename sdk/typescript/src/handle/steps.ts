@@ -3,7 +3,7 @@ import { describe, SluiceError } from "../errors.js";
 import { digest } from "../link/assignment.js";
 import type { Run } from "../run/run.js";
 import { decode, encode } from "../values/json.js";
-import { parseWhole } from "../values/outline.js";
+import { addedMembers, parseWhole } from "../values/outline.js";
 import type { Schema } from "../values/schema.js";
 import { encodeResult } from "../values/values.js";
 
@@ -94,11 +94,20 @@ export async function runStep(run: Run, trail: Trail, step: Step): Promise<any> 
   const place = new Place(run, trail, step);
   const load = async (record: string) => (step.load ? step.load(decode(record)[1]) : decode(record)[1]);
   const { found } = place;
-  const reused = found === undefined ? undefined : await load(found).then((value) => ({ record: found, value }), () => undefined);
+  const reuse = async (record: string) => {
+    const [value, [, result, added = []]] = [await load(record), decode(record)];
+    return addedMembers(result, value).every((path) => added.includes(path)) ? { record, value } : undefined;
+  };
+  const reused = found === undefined ? undefined : await reuse(found).catch(() => undefined);
   if (reused) for (const event of decode(reused.record)[0]) step.emit?.(event);
-  const record = reused?.record ?? (await produce(run, place, step));
+  let record = reused?.record ?? (await produce(run, place, step));
   const value = reused ? reused.value : await load(record);
-  if (!reused) place.store(record);
+  if (!reused) {
+    // The record lists the defaults that its own release gives it. Any other is of a member that the step had not heard of.
+    const added = step.load ? addedMembers(decode(record)[1], value) : [];
+    if (added.length > 0) record = `${record.slice(0, -1)},${JSON.stringify(added)}]`;
+    place.store(record);
+  }
   step.onResult?.(() => place.forget());
   place.leave(record, step.load ? decode(record)[1] : value);
   return value;

@@ -67,10 +67,16 @@ export class Woke {
 
   #calls(tool: string | { tool: string }): Ending[] {
     const name = typeof tool === "string" ? tool : tool.tool;
-    const calls = this.#effects.filter((call) => call.name === name);
+    const versions = this.#effects.filter((call) => unversioned(call.name) === unversioned(name));
+    const exact = versions.filter((call) => call.name === name);
+    const calls = exact.length > 0 ? exact : versions; // which another release has called
     if (calls.length === 0) throw new SluiceError("INVALID", `this stage has waited for no held call of ${name}`);
     return this.#show(calls);
   }
+}
+
+function unversioned(tool: string): string {
+  return tool.replace(/-v([2-9]|[1-9]\d+)$/, "");
 }
 
 function neverTakesEffect({ state }: Ending): boolean {

@@ -1,4 +1,4 @@
-// Writes a schema's defaults into a reversible function's input, which is logged, so that the call and its undo get the same ones.
+// Writes a schema's defaults into a function's input, which is logged, so that each run of the call, and its undo, get the same ones.
 import { isDeepStrictEqual } from "node:util";
 import { formsOf, memberOf } from "./forms.js";
 import { isObject, throughJson } from "./json.js";
@@ -23,15 +23,26 @@ export function withItsDefaults(schema: Schema<any, unknown>, input: unknown, pa
  * and then each that the parsed value shows. It keeps one only if that leaves the parsed value as it is.
  */
 export async function withAllDefaults(schema: Schema<any, unknown>, given: unknown, path: string): Promise<unknown> {
-  const listed = JSON.parse(JSON.stringify(jsonSchemaOf(schema, path)));
   const load = (input: unknown) => parse(schema, input).then((value) => ({ value }), () => undefined);
   const value = await parse(schema, given);
-  const declared = withListedDefaults(given, listed, listed);
+  const declared = withDeclaredDefaults(schema, given, path);
   const [again, loaded] = [await parse(schema, given), await load(declared)];
   const isRandom = !isDeepStrictEqual(value, again); // so any value of the default will do
   const [start, wanted] = loaded && (isRandom || isDeepStrictEqual(value, loaded.value)) ? [declared, loaded.value] : [given, value];
   const filled = withDefaults(start, jsonOf(wanted, path));
   return isDeepStrictEqual((await load(filled))?.value, wanted) ? filled : start;
+}
+
+/** Reports whether a JSON Schema lets an object leave out a member that it lists, at any depth. */
+export function hasOptionalMember(schema: any): boolean {
+  if (typeof schema !== "object" || schema === null) return false;
+  return "default" in schema || Object.keys(schema.properties ?? {}).length > (schema.required?.length ?? 0) || Object.values(schema).some(hasOptionalMember);
+}
+
+/** Is for an input that cannot be parsed yet, because of its placeholders. */
+export function withDeclaredDefaults(schema: Schema<any, unknown>, given: unknown, path: string): unknown {
+  const listed = JSON.parse(JSON.stringify(jsonSchemaOf(schema, path)));
+  return withListedDefaults(given, listed, listed);
 }
 
 /** Adds to an input each id, time or other single value that only its parsed form has. */

@@ -51,3 +51,13 @@ function mayBeListed(member: unknown, schema: any): boolean {
   if (!mayBeConstant(member, schema)) return false;
   return schema.default !== undefined || ((schema.enum?.includes(member) ?? true) && (schema.anyOf?.some((choice: any) => mayBeListed(member, choice)) ?? true));
 }
+
+/** Lists the members that a parsed value has, and its JSON lacks. The items of a list share a path. */
+export function addedMembers(given: unknown, made: unknown, path = ""): string[] {
+  if (Array.isArray(given) && Array.isArray(made)) return [...new Set(given.flatMap((item, i) => addedMembers(item, made[i], `${path}[]`)))];
+  if (!isObject(given) || !isObject(made)) return [];
+  return Object.entries(made).flatMap(([name, member]) => {
+    if (Object.hasOwn(given, name)) return addedMembers(given[name], member, `${path}.${name}`);
+    return member === undefined ? [] : [`${path}.${name}`];
+  });
+}

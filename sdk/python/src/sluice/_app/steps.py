@@ -12,6 +12,7 @@ from .._values.codec import contents_of
 from .._values.difference import unknown_paths
 from .._values.json import decode_stored, encode, kept_decimals
 from .._values.signature import Members, Signature, with_own_defaults
+from .._values.unset import with_omitted
 from .._wire.style import AWAITING, on_own_thread
 from .base import BaseApp
 from .declared import Declared, Decorator, Function, name_of, refuse_generator, refuse_tx, taking_tx
@@ -91,8 +92,8 @@ class _RecordedFunction:
                 step.forget()
                 record = self._dump(await self._produce(tx, step, self._signature.load(text, unset), show))
                 value = self._load(record)
-                if dropped := self._dropped(record, value):  # as of a provider's dict that has more than the hint
-                    record = encode([*decode_stored(record), dropped], ordered=True)
+                if mismatches := self._mismatches(record, value):  # as of a provider's dict and its hint
+                    record = encode([*decode_stored(record), *mismatches], ordered=True)
                 step.store(record, value)
                 return value
 
@@ -129,21 +130,24 @@ class _RecordedFunction:
         return encode([self._result.marked(kept_decimals(sent.members))["result"], sent.unset], ordered=True)
 
     def _reuse(self, record: str) -> tuple[Any] | None:
-        """Returns a record's value, unless a release has changed its type. A renamed field would get its default."""
+        """Returns a record's value, unless a release has changed its type. A new field would get its default."""
         try:
             value = self._load(record)
         except ValueError:
             return None
-        return (value,) if self._dropped(record, value) in ("", *decode_stored(record)[2:]) else None
+        return (value,) if set(self._mismatches(record, value)) <= set(decode_stored(record)[2:]) else None
 
-    def _dropped(self, record: str, value: Any) -> str:
-        """Returns a digest of the record's members that its value does not show, or "" if there are none."""
+    def _mismatches(self, record: str, value: Any) -> list[str]:
+        """Returns a digest of any members that only the record has, and one of any that only its value has."""
         try:
             known = self._result.codecs["result"].whole(value)
         except (TypeError, ValueError):  # a validator has made something that has no JSON
-            return ""
-        paths = sorted(set(unknown_paths(decode_stored(record)[0], known)))
-        return digest(*paths).hex() if paths else ""
+            return []
+        stored, unset, *_ = decode_stored(record)
+        dropped = sorted(set(unknown_paths(stored, known)))
+        whole = with_omitted({"result": stored}, unset)["result"]
+        added = sorted({f"+{path}" for path in unknown_paths(known, whole)})
+        return [digest(*paths).hex() for paths in (dropped, added) if paths]
 
     def _load(self, record: str) -> Any:
         result, unset, *_ = decode_stored(record)

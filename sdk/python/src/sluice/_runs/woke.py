@@ -1,6 +1,7 @@
 """What a stage is told of the things that it waited for. docs/stages.md is the guide."""
 
 import copy
+import re
 from collections.abc import Callable
 from dataclasses import dataclass
 from typing import TYPE_CHECKING, Any, Literal, cast
@@ -10,6 +11,7 @@ from .._errors import Code, SluiceError
 from .._values.json import decode
 
 EndingState = Literal["PENDING", "DONE", "FAILED", "DROPPED"]
+_VERSION = re.compile(r"-v([2-9]|[1-9]\d+)$")
 
 
 @dataclass(frozen=True)
@@ -95,7 +97,8 @@ class Woke:
 
     def _calls(self, tool: Any) -> list[Ending]:
         name = tool if isinstance(tool, str) else tool._sluice_declared.name
-        if calls := [call for call in vars(self)["effects"] if call.name == name]:
+        versions = [call for call in vars(self)["effects"] if _VERSION.sub("", call.name) == _VERSION.sub("", name)]
+        if calls := [call for call in versions if call.name == name] or versions:  # which another release has called
             return self._show(calls)
         raise SluiceError(f"this stage has waited for no held call of {name}", Code.INVALID)
 

@@ -49,6 +49,7 @@ _LOCKS = text(
     AND c.oid >= 16384 AND age(c.xmin) > 0"""
 )
 _LOCK = re.compile(r"(?:^|;|\*/)\s*LOCK\b", re.IGNORECASE | re.MULTILINE)
+_QUERY = re.compile(r"\s*(SELECT|INSERT|UPDATE|DELETE|WITH)\b", re.IGNORECASE)
 _WRITES_NOTHING = re.compile(r"\s*(SELECT|SET|SHOW|LOCK|SAVEPOINT|RELEASE|ROLLBACK)\b[^;]*;?\s*", re.IGNORECASE)
 _ABORTED, _NOT_FIRST, _READ_ONLY = "25P02", "25001", "25006"
 _AFTER_THE_COMMIT = ("after_commit", "after_transaction_end")
@@ -84,6 +85,7 @@ class JoinedSession:
         self._stop: Exception | None = None
         self._is_own_sql = self._is_refresh = self._has_begun = self._has_committed = False
         self._flushed: set[object] = set()  # the states of objects whose rows this call has written, and so has locked
+        self._has_queried = False  # so a plain session would have its snapshot too
         self._locks_before: set[str] | None = None
         # These are of the session's latest transaction.
         self._savepoint: NestedTransaction | None = None
@@ -312,12 +314,13 @@ class JoinedSession:
             self._halt(Unfit(f"it begins a second transaction, but {self._only_refreshes}"))
         with self._own_sql():
             self._settings.note(statement, parameters)
-            is_late_lock = self._isolation != "read committed" and _LOCK.search(statement)
+            is_late_lock = self._isolation != "read committed" and not self._has_queried and _LOCK.search(statement)
             self._locks_before = set(self._connection.scalars(_LOCKS)) if is_late_lock else None
 
     def _after_statement(self, _: Connection, __: object, statement: str, *___: object) -> None:
         if self._is_own_sql:
             return
+        self._has_queried = self._has_queried or _QUERY.match(statement) is not None
         self._has_written = self._has_written or not _WRITES_NOTHING.fullmatch(statement)
         if self._savepoint:
             self._is_refresh = False

@@ -1,6 +1,7 @@
 """A function's parameters as one JSON object, and its result."""
 
 import contextlib
+import functools
 import inspect
 import typing
 from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
@@ -129,6 +130,7 @@ class Signature:
             ordered=ordered,
         )
         self.schema = self.parameters.codec.schema
+        self._without_hints: dict[frozenset[str], Signature] = {}  # by the parameters that have none
         self.result = Codec(
             kind_of(signature.return_annotation), f"the result of {name}", omit=is_none, for_code=not is_held
         )
@@ -175,6 +177,35 @@ class Signature:
                             members = {**members, name: choice}
             unset = list_unset(loaded, members, _whole(loaded)) if unset_fields(loaded) else ""
         return Sent(members, unset)
+
+    def held_with_defaults(self, sent: Sent) -> Sent:
+        """Fills in a held call's defaults, which the release that runs it may not have.
+
+        An argument that its placeholder keeps from loading stays as it is, and the others are still filled in.
+        """
+        if not self._has_defaults:
+            return sent
+        unknown = frozenset(name for name, member in sent.members.items() if self._is_unknown(name, member))
+        if unknown and unknown not in self._without_hints:
+            self._without_hints[unknown] = self.retyped(dict.fromkeys(unknown, Any))
+        filled = (self._without_hints[unknown] if unknown else self).with_defaults(sent, whole=True)
+        if not unknown or not sent.unset:
+            return filled
+        own = {name: filled.members[name] for name in filled.members.keys() - sent.members.keys()}
+        return Sent(sent.members | own, sent.unset)  # the new list lacks the unset fields of what has not loaded
+
+    def _is_unknown(self, name: str, member: Any) -> bool:
+        try:
+            if _PLACEHOLDER in (text := encode(member, marked=True)):
+                self.parameters.codecs[name].load(text)
+        except Exception:  # of a validator too
+            return True
+        return False
+
+    @functools.cached_property
+    def _has_defaults(self) -> bool:
+        objects = [part for _, part in parts(self.schema) if isinstance(part, dict) and part.get("type") == "object"]
+        return any(len(each.get("properties", ())) > len(each.get("required", ())) for each in objects)
 
 
 def signature_of(function: Callable[..., Any], skip: Collection[str] = ()) -> inspect.Signature:

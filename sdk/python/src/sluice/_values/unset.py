@@ -5,6 +5,7 @@ its own default, which may be another. If it is sent, `model_dump(exclude_unset=
 reader needs, and this list has the rest. "Unset fields" in api/sluice.proto gives its form.
 """
 
+import copy
 from collections.abc import Iterator, Mapping
 from decimal import Decimal
 from typing import Any
@@ -77,6 +78,17 @@ def put_back(sent: Any, omitted: Omitted, whole: Any) -> bool:
             if name not in ours and theirs.get(name, member) != member and _is_empty(member):
                 ours[name], changed = member, True
     return changed
+
+
+def with_omitted(sent: Any, unset: str) -> Any:
+    """Returns some JSON as it would be with no field omitted."""
+    if not unset:
+        return sent
+    whole = copy.deepcopy(sent)
+    for path, members in parse_unset(unset)[1]:
+        if isinstance(owner := _at(whole, path), dict):
+            owner.update(members | owner)
+    return whole
 
 
 def agrees(sent: Any, whole: Any) -> bool:

@@ -5,9 +5,11 @@ refused while the old function is owed calls. It is admitted. One order is cance
 Go and TypeScript refund no charge and report success, so nothing is parked. Python parks the refund.
 The other order is answered, and keeps its charge. Go and TypeScript commit it with an empty charge id.
 --control deploys a release that keeps the name.
+With --untyped TypeScript declares no result, so its release is admitted. It must then refund and commit no empty id.
 """
 
 import json
+import sys
 
 import _rig
 from launch import CONTROL
@@ -45,7 +47,7 @@ TS = """import { App } from "sluice-runtime"; import { z } from "zod";
 const [, , gateway, url, name] = process.argv, app = new App({ gateways: [gateway] }), In = z.object({ order: z.string() });
 const ask = (path, id) => fetch(url + path, { method: "POST", body: JSON.stringify(`${id}`) }).then(() => {});
 const charge = app.reversible("charge_ts", In, async ({ order }) => (await ask("/charge", `ch_${order}`), { [name]: `ch_${order}` }),
-  { undo: (made) => ask("/refund", made[name]), undoLeavesTrace: false, dedupe: "key", keyLifetimeMs: 864e5, resources: ["pay/{order}"] });
+  { undo: (made) => ask("/refund", made[name]), undoLeavesTrace: false, dedupe: "key", keyLifetimeMs: 864e5, resources: ["pay/{order}"], ...RETURNS });
 app.workflow("ts", In, async (tx, input) => { const made = await charge(tx, input); tx.pause("ship it?"); return `${made[name]}`; });
 await app.start(); console.log("I am up");
 """
@@ -72,6 +74,8 @@ with app:
     print("I am up", flush=True)
     time.sleep(600)
 """
+UNTYPED = "--untyped" in sys.argv
+TS = TS.replace("RETURNS", "{}" if UNTYPED else "{ returns: z.object({ [name]: z.string() }) }")
 
 
 def trial():
@@ -123,6 +127,8 @@ def trial():
     until(lambda: len(standing) == 3, 8)
     print("refunds were asked for", refunds)
     print(_rig.cli(gateway, "parked"))
+    if UNTYPED:
+        return [], [id for id in [*refunds, *results.values()] if not id.startswith(("ch_", "(no commit)"))]
     return ([], {language: f"ch_{language}_yes" for language in commands}), (
         sorted(id for id in standing if id.endswith("no")),
         results,

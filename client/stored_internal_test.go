@@ -1,0 +1,44 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"testing"
+
+	"sluice/api"
+)
+
+type storedCharge struct {
+	ID     string  `json:"charge_id"`
+	Coupon *string `json:"coupon"`
+	Fee    int     `json:"fee,omitzero"`
+}
+
+func TestAnUndoIsNotGivenAZeroForAMemberThatItsResultLacks(t *testing.T) {
+	for stored, fits := range map[string]bool{`{"charge_id":"ch_1"}`: true, `{"Charge_ID":"ch_1"}`: true, `{"id":"ch_1"}`: false} {
+		var refunded string
+		undo := func(_ context.Context, made storedCharge, _ struct{}) error { refunded = made.ID; return nil }
+		_, err := runUndo(t.Context(), &api.Invocation{ResultJson: stored}, undo, struct{}{})
+		if isRefused := errors.As(err, new(refusal)); isRefused == fits || fits && refunded != "ch_1" {
+			t.Errorf("the undo of %s refunded %q: %v", stored, refunded, err)
+		}
+	}
+}
+
+func TestAReversibleFunctionDeclaresItsResult(t *testing.T) {
+	var app App
+	Reversible(&app, Tool{Name: "charge"}, func(context.Context, struct{}) (storedCharge, error) { return storedCharge{}, nil }, nil)
+	if schema := app.declarations[0].GetTool().ResultSchemaJson; !strings.Contains(schema, "charge_id") {
+		t.Errorf("its result is %q", schema)
+	}
+}
+
+func TestAStageTakesTheAnswerOfAnotherVersionOnlyIfThatFits(t *testing.T) {
+	for stored, fits := range map[string]bool{`{"charge_id":"ch_1"}`: true, `{"id":"ch_1"}`: false} {
+		woke := Woke{&api.Woke{Effects: []*api.Ending{{Name: "charge", State: api.Ending_DONE, ResultJson: stored}}}}
+		if err := woke.Answer("charge-v2", new(storedCharge)); (err == nil) != fits {
+			t.Errorf("%s gives %v", stored, err)
+		}
+	}
+}
