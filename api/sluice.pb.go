@@ -3025,6 +3025,7 @@ type Return struct {
 	Ticket     []byte                 `protobuf:"bytes,2,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	Kind       Return_Kind            `protobuf:"varint,3,opt,name=kind,proto3,enum=sluice.v1.Return_Kind" json:"kind,omitempty"`
 	// The result, or the data of a refusal. It is empty with DONE if the result could not be made JSON.
+	// An irreversible function's may have 4 MiB, and any other 256 KiB. Of more than that a gateway keeps only what is quoted.
 	// It is made compact, except that "null " keeps its space. That is JavaScript's undefined, and null to any other language.
 	ValueJson string `protobuf:"bytes,4,opt,name=value_json,json=valueJson,proto3" json:"value_json,omitempty"`
 	// The reason for any other kind. With DONE it says why the result is of no use to the workflow: a value is then only for the undo.

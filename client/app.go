@@ -182,9 +182,12 @@ func declare[In, Out any](app *App, t Tool, tier string, fn func(context.Context
 	if err := checkSendable(reflect.TypeFor[Out](), "result", map[reflect.Type]bool{}); err != nil {
 		app.mistakes = append(app.mistakes, fmt.Errorf("%s returns what cannot be sent: %w", name, err))
 	}
-	encodeResult := encodeAs[Out]
+	encodeResult, limit := encodeAs[Out], maxResultBytes
 	if tier == "irreversible" { // whose result is used only as JSON, through a placeholder
 		encodeResult = func(result Out) ([]byte, error) { return encode(result) }
+	}
+	if tier == "irreversible" || tier == "deciding" {
+		limit = maxHeldResultBytes
 	}
 	if app.handlers == nil {
 		app.handlers = map[string]handler{}
@@ -230,7 +233,7 @@ func declare[In, Out any](app *App, t Tool, tier string, fn func(context.Context
 			}
 			return nil, lost
 		}
-		return value, nil
+		return withinLimit(value, limit)
 	}
 	return Function[In, Out]{app, name, t.Repeat, derived, tier == "reversible"}
 }

@@ -15,6 +15,8 @@ import (
 
 const (
 	maxResultBytes = 256 << 10
+	// maxHeldResultBytes is for an irreversible function, of whose result a gateway may keep only the parts that are quoted.
+	maxHeldResultBytes = 4 << 20
 	// refusedPause is when a refused registration is tried again, since the other worker may have gone.
 	refusedPause = 5 * time.Second
 	drainPoll    = 20 * time.Millisecond
@@ -192,11 +194,14 @@ func (h *host) run(invocation *api.Invocation) (value []byte, err error) {
 			err = fmt.Errorf("panic: %v", panicked)
 		}
 	}()
-	value, err = h.handlers[invocation.Name](context.WithValue(h.client.ctx, invocationKey{}, invocation), invocation)
-	if len(value) > maxResultBytes {
-		return nil, resultLost{error: fmt.Errorf("its result has %d bytes, and the limit is %d", len(value), maxResultBytes)}
+	return h.handlers[invocation.Name](context.WithValue(h.client.ctx, invocationKey{}, invocation), invocation)
+}
+
+func withinLimit(result []byte, limit int) ([]byte, error) {
+	if len(result) > limit {
+		return nil, resultLost{error: fmt.Errorf("its result has %d bytes, and the limit is %d", len(result), limit)}
 	}
-	return value, err
+	return result, nil
 }
 
 // returnOf says that nothing happened only for the errors of Refuse and Retry.

@@ -36,9 +36,21 @@ func TestAReversibleFunctionDeclaresItsResult(t *testing.T) {
 
 func TestAStageTakesTheAnswerOfAnotherVersionOnlyIfThatFits(t *testing.T) {
 	for stored, fits := range map[string]bool{`{"charge_id":"ch_1"}`: true, `{"id":"ch_1"}`: false} {
-		woke := Woke{&api.Woke{Effects: []*api.Ending{{Name: "charge", State: api.Ending_DONE, ResultJson: stored}}}}
+		woke := Woke{effects: []*api.Ending{{Name: "charge", State: api.Ending_DONE, ResultJson: stored}}}
 		if err := woke.Answer("charge-v2", new(storedCharge)); (err == nil) != fits {
 			t.Errorf("%s gives %v", stored, err)
+		}
+	}
+}
+
+func TestAnIrreversibleFunctionSendsALargeResultForItsQuotes(t *testing.T) {
+	var app App
+	label := func(context.Context, struct{}) (string, error) { return strings.Repeat("x", maxResultBytes), nil }
+	Irreversible(&app, Tool{Name: "held"}, label)
+	Read(&app, Tool{Name: "read"}, label)
+	for name, isSent := range map[string]bool{"held": true, "read": false} {
+		if value, err := app.handlers[name](t.Context(), &api.Invocation{ArgumentsJson: "{}"}); (len(value) > maxResultBytes) != isSent {
+			t.Errorf("%s sends %d bytes: %v", name, len(value), err)
 		}
 	}
 }

@@ -11,7 +11,7 @@ No workflow or stage is shown an excerpt, since it would pass for the whole answ
 
 **Rejected.** To drop the largest members until the rest fits, which needs no paths. A reference to an object would then get it with a member missing.
 
-**What remains.** The named parts must together fit in `max_answer`. A SQL statement's result and a hosted function's are still dropped whole.
+**What remains.** The named parts must together fit in `max_answer`. A SQL statement's result is still dropped whole. A hosted function's was, until [large-result-is-dropped](large-result-is-dropped.md).
 
 **Test.** `TestAnAnswerThatIsTooLongToKeepStillFillsAMailAPurchaseAndAnUndo`, `TestAnExcerptHasJustWhatItsPathsFind`, and the script `connectors/large_answer_is_dropped.py`.
 

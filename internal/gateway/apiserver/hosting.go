@@ -195,6 +195,7 @@ func (st *stream) invoke(invocation *api.Invocation) bool {
 
 func (st *stream) serveReturn(id uint64, r *api.Return) {
 	response := &api.Response{Id: id, Body: &api.Response_Returned{Returned: &api.Returned{}}}
+	st.Workers.Shorten(r)
 	if st.hosting.host != nil && st.hosting.host.Return(r) {
 		st.buffer(response)
 		return

@@ -10138,8 +10138,9 @@ func (x *Forward) GetAddedArguments() []uint64 {
 // Ticket says which send of which effect a worker's result belongs to. Gateways sign it.
 type Ticket struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Report        *Report                `protobuf:"bytes,1,opt,name=report,proto3" json:"report,omitempty"` // without a grant or a result
-	Send          *Send                  `protobuf:"bytes,2,opt,name=send,proto3" json:"send,omitempty"`     // unless the function takes a key
+	Report        *Report                `protobuf:"bytes,1,opt,name=report,proto3" json:"report,omitempty"`                              // without a grant or a result
+	Send          *Send                  `protobuf:"bytes,2,opt,name=send,proto3" json:"send,omitempty"`                                  // unless the function takes a key
+	QuotedPaths   []string               `protobuf:"bytes,3,rep,name=quoted_paths,json=quotedPaths,proto3" json:"quoted_paths,omitempty"` // the parts of its result that later calls use
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -10184,6 +10185,13 @@ func (x *Ticket) GetReport() *Report {
 func (x *Ticket) GetSend() *Send {
 	if x != nil {
 		return x.Send
+	}
+	return nil
+}
+
+func (x *Ticket) GetQuotedPaths() []string {
+	if x != nil {
+		return x.QuotedPaths
 	}
 	return nil
 }
@@ -13688,10 +13696,11 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\bcontract\x18\x05 \x01(\x06R\bcontract\x12(\n" +
 	"\x10deadline_wall_ms\x18\x06 \x01(\x03R\x0edeadlineWallMs\x12)\n" +
 	"\x06answer\x18\a \x01(\v2\x11.sluice.v1.ReturnR\x06answer\x12(\n" +
-	"\x0fadded_arguments\x18\xbci \x03(\x06R\x0eaddedArguments\"\\\n" +
+	"\x0fadded_arguments\x18\xbci \x03(\x06R\x0eaddedArguments\"\x7f\n" +
 	"\x06Ticket\x12+\n" +
 	"\x06report\x18\x01 \x01(\v2\x13.sluice.wire.ReportR\x06report\x12%\n" +
-	"\x04send\x18\x02 \x01(\v2\x11.sluice.wire.SendR\x04send\"5\n" +
+	"\x04send\x18\x02 \x01(\v2\x11.sluice.wire.SendR\x04send\x12!\n" +
+	"\fquoted_paths\x18\x03 \x03(\tR\vquotedPaths\"5\n" +
 	"\x05Grant\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\tR\x06worker\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\"\xd2\x02\n" +

@@ -11016,6 +11016,15 @@ func (m *Ticket) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.QuotedPaths) > 0 {
+		for iNdEx := len(m.QuotedPaths) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.QuotedPaths[iNdEx])
+			copy(dAtA[i:], m.QuotedPaths[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.QuotedPaths[iNdEx])))
+			i--
+			dAtA[i] = 0x1a
+		}
+	}
 	if m.Send != nil {
 		size, err := m.Send.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -18164,6 +18173,12 @@ func (m *Ticket) SizeVT() (n int) {
 	if m.Send != nil {
 		l = m.Send.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.QuotedPaths) > 0 {
+		for _, s := range m.QuotedPaths {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -44050,6 +44065,38 @@ func (m *Ticket) UnmarshalVT(dAtA []byte) error {
 			if err := m.Send.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QuotedPaths", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.QuotedPaths = append(m.QuotedPaths, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

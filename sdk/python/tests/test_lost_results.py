@@ -14,7 +14,7 @@ import annotated_types
 import pydantic
 import pytest
 from conftest import fetch, until
-from support import GATEWAYS, REVERSIBLE, app, unique  # noqa: F401
+from support import GATEWAYS, HELD, REVERSIBLE, app, unique  # noqa: F401
 
 import sluice
 from sluice._values.codec import Codec
@@ -277,3 +277,28 @@ def test_a_refusal_of_the_arguments_is_marked_as_the_sdks():
         with pytest.raises(sluice.Refused) as refusal:
             app._handlers["book"](invocation)
         assert _failed(invocation, refusal.value).unrun == unrun
+
+
+@dataclasses.dataclass
+class Labelled:
+    tracking: str
+    label: str
+
+
+@pytest.mark.parametrize(
+    "terms", [HELD, {"dedupe": "none", "resources": [], "never_refuses": True}], ids=["key", "none"]
+)
+def test_a_quote_finds_its_part_of_a_result_that_is_too_large_to_keep(app, terms):
+    mails = []
+
+    @app.irreversible(name=unique(), **terms)
+    def book() -> Labelled:
+        return Labelled("T1", "x" * 300_000)
+
+    @app.irreversible(name=unique(), **HELD)
+    def mail(text: str) -> None:
+        mails.append(text)
+
+    app.run(lambda tx: mail(tx, book(tx).ref("tracking")) and None)
+    until(lambda: mails)
+    assert mails == ["T1"]

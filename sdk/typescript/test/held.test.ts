@@ -58,3 +58,12 @@ test("a read must say what it reads", async () => {
   const price = own.read(unique(), z.object({}), () => 5);
   await assert.rejects(own.run((tx) => price(tx, {})), /must say what it reads/);
 });
+
+test("a quote finds its part of a result that is too large to keep", async (t) => {
+  const [own, mailed] = [makeApp(t), [] as string[]];
+  const book = own.irreversible(unique(), z.object({}), () => ({ tracking: "T1", label: "x".repeat(300_000) }), { ...irreversible, returns: z.object({ tracking: z.string() }) });
+  const mail = own.irreversible(unique(), z.string(), (text) => void mailed.push(text), irreversible);
+  await own.run(async (tx) => void (await mail(tx, (await book(tx, {})).ref("tracking"))));
+  await until(() => mailed.length > 0);
+  assert.deepEqual(mailed, ["T1"]);
+});

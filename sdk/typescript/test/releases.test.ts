@@ -9,13 +9,13 @@ import { erasable, held, makeApp, paused, unique, until } from "./shop.js";
 
 test("each run of a held call gets the same defaults, also beside a placeholder", async (t) => {
   const [app, runs] = [makeApp(t), [] as unknown[]];
-  const quote = app.irreversible(unique(), z.object({}), () => ({ cents: 500 }), { ...held, returns: z.object({ cents: z.int() }) });
-  const pay = app.irreversible(unique(), z.object({ cents: z.int(), reference: z.string().default(() => randomUUID()) }), (input) => {
+  const quote = app.irreversible(unique(), z.object({}), () => ({ cents: "500" }), { ...held, returns: z.object({ cents: z.string() }) });
+  const pay = app.irreversible(unique(), z.object({ cents: z.string().refine((text) => text.length < 9), reference: z.string().default(() => randomUUID()) }), (input) => {
     if (runs.push(input) % 2 === 1) throw new Retry();
   }, held);
-  await app.run(async (tx) => void (await pay(tx, { cents: 500 })));
+  await app.run(async (tx) => void (await pay(tx, { cents: "500" })));
   await until(() => runs.length === 2);
-  await app.run(async (tx) => void (await pay(tx, { cents: (await quote(tx, {})).ref("cents") as never })));
+  await app.run(async (tx) => void (await pay(tx, { cents: (await quote(tx, {})).ref("cents") })));
   await until(() => runs.length === 4);
   assert.deepEqual([runs[0], runs[2]], [runs[1], runs[3]]);
   assert.notDeepEqual(runs[0], runs[2]);

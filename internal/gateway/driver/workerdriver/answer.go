@@ -25,6 +25,8 @@ func answerOf(r *api.Return, tool *catalog.Tool) driver.Answer {
 	switch {
 	case r.Kind == api.Return_DONE && lost != "" && tool.Tier == catalog.Read:
 		answer.Kind, answer.Reason = driver.Failed, lost
+	case r.Kind == api.Return_DONE && lost != "" && tool.Held(): // so any value is an excerpt
+		answer.Kind, answer.Long, answer.Reason = driver.Done, value, lost
 	case r.Kind == api.Return_DONE:
 		answer.Kind, answer.Value, answer.Reason = driver.Done, value, lost
 	case r.Kind == api.Return_REFUSED:
@@ -59,7 +61,7 @@ func valueOf(r *api.Return) (value []byte, lost string) {
 	case err != nil:
 		return nil, "its result is not JSON"
 	case len(value) > catalog.MaxHostedAnswer:
-		return nil, fmt.Sprintf("its result has %d bytes, and the limit is %d", len(value), catalog.MaxHostedAnswer)
+		return nil, tooLong(value)
 	}
 	return value, reasonOf(r)
 }

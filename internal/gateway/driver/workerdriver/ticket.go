@@ -15,6 +15,9 @@ import (
 func TicketOf(call *driver.Call, deadline time.Time) *wire.Ticket {
 	e, home := call.Job.Effects[0], call.Job.Home
 	ticket := &wire.Ticket{Report: &wire.Report{Effect: e.Id, Generation: e.Generation, Leadership: &e.Leadership, Home: home}}
+	if payload := new(wire.Payload); call.Tool != nil && call.Tool.Held() && payload.UnmarshalVT(e.Payload) == nil {
+		ticket.QuotedPaths = payload.ReferencedPaths
+	}
 	if !call.Deadline.IsZero() {
 		deadline = call.Deadline
 	}
@@ -69,7 +72,7 @@ func Proof(ticket *wire.Ticket, r *api.Return) *wire.Command {
 	switch {
 	case r.Kind == api.Return_DONE:
 		value, lost := valueOf(r)
-		ticket.Report.Result = &wire.Result{Value: value, Reason: lost}
+		ticket.Report.Result = &wire.Result{Value: value, Reason: lost, Excerpt: value != nil && lost != "" && len(ticket.QuotedPaths) > 0}
 		return &wire.Command{Body: &wire.Command_Report{Report: ticket.Report}}
 	case (r.Kind == api.Return_REFUSED || r.Kind == api.Return_RETRY) && ticket.Send != nil:
 		return &wire.Command{Body: &wire.Command_Send{Send: ticket.Send}}

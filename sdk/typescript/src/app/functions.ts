@@ -13,7 +13,7 @@ import { guardLostParts, salvage } from "../values/salvage.js";
 import { jsonSchemaOf, markedFor, parseInput, type Schema } from "../values/schema.js";
 import { Shapes } from "../values/shapes.js";
 import { checkInput, difference, encodeResult, finished, refuseGenerator } from "../values/values.js";
-import { maxResultBytes, type Registry, ResultLost, Unrun, withinLimit } from "../worker/host.js";
+import { maxHeldResultBytes, maxResultBytes, type Registry, ResultLost, Unrun, withinLimit } from "../worker/host.js";
 
 /** The optional settings of any function. */
 export interface ReadOptions {
@@ -241,7 +241,8 @@ function termsOf({ dedupe, remembersRefusals, neverRefuses, mayRefuse, resources
 function resultOf(tier: Tier, value: unknown): string {
   try {
     // An irreversible function's result is used only as JSON, through a placeholder.
-    return withinLimit(wellFormed(tier === "irreversible" ? encode(value, "the result") : encodeResult(value, "the result"), "the result"));
+    if (tier === "irreversible") return withinLimit(wellFormed(encode(value, "the result"), "the result"), maxHeldResultBytes);
+    return withinLimit(wellFormed(encodeResult(value, "the result"), "the result"));
   } catch (error) {
     const message = error instanceof ResultLost ? error.message : `its result is not JSON: ${describe(error)}`;
     throw new ResultLost(message, tier === "reversible" ? salvage(value, maxResultBytes) : "");

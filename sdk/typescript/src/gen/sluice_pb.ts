@@ -1094,6 +1094,7 @@ export type Return = Message<"sluice.v1.Return"> & {
 
   /**
    * The result, or the data of a refusal. It is empty with DONE if the result could not be made JSON.
+   * An irreversible function's may have 4 MiB, and any other 256 KiB. Of more than that a gateway keeps only what is quoted.
    * It is made compact, except that "null " keeps its space. That is JavaScript's undefined, and null to any other language.
    *
    * @generated from field: string value_json = 4;

@@ -16,6 +16,8 @@ export type Logger = { warn(message: string): void };
 type Return = Partial<Omit<pb.Return, "$typeName">>;
 
 export const maxResultBytes = 256 << 10;
+/** Of an irreversible function's result, a gateway may keep only the parts that are quoted. */
+export const maxHeldResultBytes = 4 << 20;
 const maxMessageLength = 1000;
 /** A registration that was refused is tried again after this long, since the other worker may have gone. */
 const refusedMs = 5000;
@@ -154,7 +156,7 @@ export class Host {
     let result: Return;
     try {
       const handler = this.#handlers.get(invocation.name)!;
-      result = { kind: pb.Return_Kind.DONE, valueJson: withinLimit(await detached(() => handler(invocation))) };
+      result = { kind: pb.Return_Kind.DONE, valueJson: withinLimit(await detached(() => handler(invocation)), maxHeldResultBytes) };
     } catch (error) {
       result = this.#failed(invocation, error);
     }
@@ -197,8 +199,8 @@ export class Host {
 export class Unrun extends Refused {}
 
 /** Returns some JSON, unless it is too large for a result. */
-export function withinLimit(valueJson: string): string {
+export function withinLimit(valueJson: string, limit = maxResultBytes): string {
   const size = Buffer.byteLength(valueJson);
-  if (size > maxResultBytes) throw new ResultLost(`its result has ${size} bytes, and the limit is ${maxResultBytes}`);
+  if (size > limit) throw new ResultLost(`its result has ${size} bytes, and the limit is ${limit}`);
   return valueJson;
 }

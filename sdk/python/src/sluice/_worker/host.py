@@ -27,6 +27,8 @@ Handler = Callable[[pb.Invocation], Any]
 """Runs a function, and returns what `done` makes of its result. It may be a coroutine function."""
 
 MAX_RESULT_BYTES = 256 << 10
+# Of an irreversible function's result, a gateway may keep only the parts that are quoted.
+MAX_HELD_RESULT_BYTES = 4 << 20
 MAX_MESSAGE_CHARACTERS = 1000
 # A registration that was refused is tried again after this many heartbeats, since the other worker may have gone.
 REFUSED_BEATS = 20
@@ -238,9 +240,9 @@ class Host:
         stream.send(pb.Request(**{"return": result}), acknowledged)  # type: ignore[arg-type]
 
 
-def done(value_json: str, unset_json: str = "") -> pb.Return:
-    if (size := len(value_json.encode())) > MAX_RESULT_BYTES:
-        raise ResultLost(f"its result has {size} bytes, and the limit is {MAX_RESULT_BYTES}")
+def done(value_json: str, unset_json: str = "", limit: int = MAX_RESULT_BYTES) -> pb.Return:
+    if (size := len(value_json.encode())) > limit:
+        raise ResultLost(f"its result has {size} bytes, and the limit is {limit}")
     return pb.Return(kind=pb.Return.DONE, value_json=value_json, unset_json=unset_json)
 
 
