@@ -18,6 +18,7 @@ Each bug has a test that is expected to fail while the bug is on this page. To c
 
 ## Added arguments
 
+- [dropped-argument-freezes-a-function](bugs/dropped-argument-freezes-a-function.md): an argument that no worker has any more stays listed
 - [rollback-strands-a-refund](bugs/rollback-strands-a-refund.md): after a rollback, refunds wait for the withdrawn release
 
 ## Fractions

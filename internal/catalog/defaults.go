@@ -3,6 +3,7 @@ package catalog
 import (
 	"bytes"
 	"slices"
+	"strings"
 
 	"github.com/tidwall/gjson"
 
@@ -110,8 +111,24 @@ func (c *Call) CompletedHeld(value []byte) ([]byte, *api.Error) {
 	if err != nil || bytes.Equal(completed, c.Arguments) {
 		return nil, err
 	}
+	completed = c.withoutAddedDefaults(completed)
 	if again, misfit := c.Tool.bind(string(completed)); misfit == nil && len(again.References) == len(c.References) {
 		return again.Arguments, nil
 	}
 	return nil, nil
+}
+
+// withoutAddedDefaults leaves out each added argument that the call does not give, so that the workers which lack it can still run the call (F8).
+func (c *Call) withoutAddedDefaults(completed []byte) []byte {
+	if len(c.Tool.Service.added) == 0 {
+		return completed
+	}
+	given := gjson.ParseBytes(c.Arguments).Map()
+	var members []string
+	for name, value := range gjson.ParseBytes(completed).ForEach {
+		if _, isAdded := c.Tool.Service.added[name.Str]; !isAdded || given[name.Str].Exists() {
+			members = append(members, name.Raw+":"+value.Raw)
+		}
+	}
+	return []byte("{" + strings.Join(members, ",") + "}")
 }

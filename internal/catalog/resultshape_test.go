@@ -51,12 +51,13 @@ func TestAWorkerThatLacksAnAddedArgumentStillHasItsSayOnRepeats(t *testing.T) {
 
 func TestAHeldCallIsLoggedWithOnlySuchDefaultsAsWillBeTakenAfterTheCommit(t *testing.T) {
 	declared := returning("")
-	declared[0].GetTool().SchemaJson = `{"type":"object","properties":{"currency":{"type":"string"}}}`
+	declared[0].GetTool().SchemaJson = `{"type":"object","properties":{"currency":{"type":"string"},"note":{}}}`
+	declared[0].GetTool().AddedArguments = []string{"note"}
 	c, err := ParseWith("f", nil, declared)
 	if err != nil {
 		t.Fatal(err)
 	}
-	for value, want := range map[string]string{`{"currency": "USD"}`: `{"currency":"USD"}`, `null`: ``, `{}`: ``, `{"currency":1}`: ``} {
+	for value, want := range map[string]string{`{"currency": "USD", "note": ""}`: `{"currency":"USD"}`, `null`: ``, `{}`: ``, `{"currency":1}`: ``} {
 		call := &Call{Tool: c.Tools["f"], Arguments: []byte(`{}`)}
 		if logged, err := call.CompletedHeld([]byte(value)); string(logged) != want || err != nil {
 			t.Errorf("%s is logged as %s: %v", value, logged, err)

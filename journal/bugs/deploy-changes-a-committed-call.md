@@ -14,8 +14,10 @@ The gateway takes the answer only if it fits the schema and has the call's place
 - To fill them in at the caller. A default that is made at random would change the call at each run, so a request for approval would be asked for ever.
 - To make defaults a part of the contract. That misses a factory, and refuses a default that comes from each machine's environment.
 
-**What remains.** In Python, an argument that cannot be loaded because of its own placeholder keeps its inner defaults open, unless a Python caller has sent them. An approver sees the arguments as they were given. A held call's validators still run again when it is made.
+**What remains.** In Python, an argument that cannot be loaded because of its own placeholder keeps its inner defaults open, unless a Python caller has sent them. The default of an argument that was added beside old workers is not logged, or a rollback would strand the call. An approver sees the arguments as they were given. A held call's validators still run again when it is made.
 
 **Test.** `test_each_run_of_an_irreversible_call_gets_the_same_defaults` and `test_a_placeholder_keeps_no_other_default_from_being_logged` in `sdk/python/tests/test_releases.py`, and `sdk/typescript/test/releases.test.ts`. The slow story is `slow/clients/deploy_changes_a_committed_call.py`.
 
-**Cost.** A repair asks the worker again about a call that has defaults. A deciding call that leaves one out costs a round trip to its worker. A call that has got the default of an added argument waits for a worker that has that argument.
+**Cost.** A repair asks the worker again about a call that has defaults, and so cannot stay behind its fence. A deciding call that leaves one out costs a round trip to its worker.
+
+**A mistake on the way.** A deciding call still counted as one that waits for nothing, so it was answered on its stream's reader, which then never read the worker's answer. The test's deciding case hung, and showed it.

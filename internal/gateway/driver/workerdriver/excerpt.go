@@ -13,7 +13,7 @@ import (
 // Shorten cuts a result that is too long to keep down to the parts that later calls quote, which its ticket names.
 // It precedes every other use of an answer, so those parts reach the log by any way that the answer takes. Otherwise:
 //
-//	a booking returns its number and a label of 300 KB     the result is dropped     the mail that quotes the number is parked
+//	an order returns its number and a label of 300 KB     the result is dropped     the mail that quotes the number is parked
 func (w *Workers) Shorten(r *api.Return) {
 	if r.Kind != api.Return_DONE || len(r.ValueJson) <= catalog.MaxHostedAnswer {
 		return

@@ -15,7 +15,7 @@ from .codec import Codec, DoesNotFit, plain
 from .difference import difference, has_empty_default, is_none, with_defaults
 from .json import decode, decode_stored, encode
 from .parts import mark_unset, parts, unset_fields
-from .quotes import is_excused
+from .quotes import PLACEHOLDER, is_excused
 from .unset import list_unset, parse_unset, put_back, still_unset
 
 
@@ -196,7 +196,7 @@ class Signature:
 
     def _is_unknown(self, name: str, member: Any) -> bool:
         try:
-            if _PLACEHOLDER in (text := encode(member, marked=True)):
+            if PLACEHOLDER in (text := encode(member, marked=True)):
                 self.parameters.codecs[name].load(text)
         except Exception:  # of a validator too
             return True
