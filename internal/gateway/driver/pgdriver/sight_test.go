@@ -33,7 +33,7 @@ func TestNoReadShowsAWriteThatAFailoverTakesBack(t *testing.T) {
 	}
 	awaitAnswer := func(read func(context.Context) driver.Answer) (shown string) {
 		for deadline := soon(); ; {
-			if answer := read(t.Context()); answer.Kind != driver.Retry || time.Now().After(deadline) {
+			if answer := read(t.Context()); answer.Kind != driver.Retry && answer.Kind != driver.NoAnswer || time.Now().After(deadline) {
 				return string(answer.Value) + answer.Reason
 			}
 		}
