@@ -3,19 +3,6 @@
 Each cause has a line among [the README's known issues](../README.md#known-issues), which also link to a few single bugs. The worst come first.
 Each bug has a test that is expected to fail while the bug is on this page. To close a bug, delete its line here. With a cause's last bug, delete its heading and its line in the README.
 
-## Unnoticed losses
-
-- [restored-schema-loses-commits-unnamed](bugs/restored-schema-loses-commits-unnamed.md): a restore of the user's own schema loses commits unnoticed
-- [renamed-cluster-forgets-lost-commits](bugs/renamed-cluster-forgets-lost-commits.md): a backup that is restored under a new name forgets lost commits
-- [restore-returns-to-a-retired-database](bugs/restore-returns-to-a-retired-database.md): after a restore, orders are confirmed into a database that has been replaced
-
-## Restores under way
-
-- [clean-restore-confirms-a-second-sale](bugs/clean-restore-confirms-a-second-sale.md): a seat is sold twice while a restore drops its index
-- [clean-restore-fails-orders-for-good](bugs/clean-restore-fails-orders-for-good.md): orders fail for good while a restore drops their table's key
-- [sound-restore-parks-every-commit](bugs/sound-restore-parks-every-commit.md): a sound dump's restore parks every commit as lost
-- [order-breaks-a-restore](bugs/order-breaks-a-restore.md): one order makes a restore into an empty database fail
-
 ## Added arguments
 
 - [dropped-argument-freezes-a-function](bugs/dropped-argument-freezes-a-function.md): an argument that no worker has any more stays listed
@@ -32,7 +19,6 @@ Each bug has a test that is expected to fail while the bug is on this page. To c
 ## Quotes
 
 - [null-quote-parks-a-mail](bugs/null-quote-parks-a-mail.md): a quoted member is null, so the mail is parked
-- [optional-result-passes-a-deploy](bugs/optional-result-passes-a-deploy.md): a deploy makes a quoted result optional
 
 ## Bookings that hang
 
@@ -71,9 +57,3 @@ Each bug has a test that is expected to fail while the bug is on this page. To c
 ## Healthy standbys
 
 - [dead-stream-counts-as-a-standby](bugs/dead-stream-counts-as-a-standby.md): a dead stream counts as a standby
-
-## Operators' tools
-
-- [lost-order-hides-its-id](bugs/lost-order-hides-its-id.md): no command shows the id that a lost order drew
-- [new-home-does-not-mend-short-disks](bugs/new-home-does-not-mend-short-disks.md): the advice to add a home does not mend short disks
-- [printed-sql-grants-no-execute](bugs/printed-sql-grants-no-execute.md): the printed SQL grants no `EXECUTE`

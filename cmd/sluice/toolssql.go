@@ -51,7 +51,7 @@ func installScript(tables string, mistakes []string) (_ string, others error) {
 	for _, mistake := range mistakes {
 		if parts := mendable.FindStringSubmatch(mistake); parts != nil {
 			fmt.Fprintf(&script, "\n-- %s.\n%s;\n", parts[1], pgdriver.Readable(parts[4]))
-		} else {
+		} else if !strings.HasSuffix(mistake, pgdriver.RunTablesSQL) {
 			others = errors.Join(others, errors.New(mistake))
 		}
 	}

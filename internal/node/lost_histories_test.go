@@ -305,12 +305,9 @@ func TestARestoreOfSluiceHidesNoLossOfADatabase(t *testing.T) {
 			if story == "another name" {
 				must(t, c.apply(false))
 			}
-			if c.open(); story == "another name" {
-				c.awaitCommit("db_add", "{'key':'a','n':10}")
-			} else {
-				c.awaitLost("['lost']")
-				c.replay("db").has(cmp.Or(map[string]string{"replayed": "kept", "made by hand": "found"}[story], "replayed"), "1")
-			}
+			c.open()
+			c.awaitLost("['lost']")
+			c.replay("db").has(cmp.Or(map[string]string{"replayed": "kept", "made by hand": "found"}[story], "replayed"), "1")
 			c.wantCounts(db.standby, "a,10;b,0")
 		})
 	}

@@ -154,11 +154,3 @@ func (m *Machine) keepLosses(from, to uint64) {
 		m.intents.Bar(database, m.lossTrouble(database))
 	}
 }
-
-// forgetLosses is for a copy under another name, whose databases are other ones. The parked effects stay.
-func (m *Machine) forgetLosses() {
-	m.tail.Clear()
-	for _, database := range m.losses.Clear() {
-		m.intents.Unbar(database)
-	}
-}

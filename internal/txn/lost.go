@@ -22,10 +22,7 @@ func (m *Machine) noteTimeline(reached *wire.Reached) *wire.Reply {
 		return cluster.Failure(api.Error_UNAVAILABLE, "its url has been changed")
 	}
 	if !reached.Unapplied {
-		if m.tail.IsOfAnother(reached.Cluster) {
-			m.forgetLosses()
-		}
-		m.tail.NoteCluster(reached.Cluster)
+		m.noteClusterAtLevel6(reached.Cluster)
 		if !reached.OnlyHost && reached.Timeline.GetNumber() > 0 { // before its first commit
 			m.tail.NoteReplicated(&wire.Replicated{Database: reached.Database, Last: new(uint64(0))})
 		}

@@ -1,11 +1,15 @@
-# clean-restore-confirms-a-second-sale: a seat is sold twice while a restore drops its index
+# clean-restore-confirms-a-second-sale: workflows commit while a restore drops the user's keys
 
-**Open.** Found at b9791818 by a model that tested the operator's tools from outside.
+**Fixed.** Found at b9791818 by a model that tested the operator's tools from outside.
 
-**How it showed.** `pg_restore --clean` first drops the user's keys and indexes, and only then the tables. While one `DROP` waits for a report, an order for a sold seat commits, and its mail leaves. The replay can never store it.
+**How it showed.** `pg_restore --clean` had dropped a unique index, and waited for a report. An order for a sold seat committed, and its mail left. Other orders failed for good, since their table had no primary key ([that bug](clean-restore-fails-orders-for-good.md)).
 
-**Cause.** `restoredSQL` in `pgdriver/restore.go` sees no restore until Sluice's own tables are dropped, since `relhasindex` stays set after their keys have gone.
+**Cause.** Sluice saw a restore only once its own tables were dropped, which comes after all keys, indexes and triggers.
 
-**A fix to try.** Give Sluice's tables a foreign key, which a dump drops first and makes last, and have the proof ask for it. A user's foreign key may still go earlier.
+**Fix.** `sluice_progress` has a policy with no effect, which a restore drops first and makes last. Each proof asks for it, and for the real primary keys in place of `relhasindex`. [The options](../noticing-a-restore.md).
 
-**Test.** The slow story `slow/operator/clean_restore_confirms_a_second_sale.py`.
+**Test.** `TestNothingCommitsOnceARestoreHasDroppedARule`.
+
+**Cost.** Three more lookups in the catalog for each table in a proof, in the same round trip. A dump with `--no-policies` needs the SQL of `sluice tools sql` afterwards.
+
+**Left.** A dump that was taken before the policy was added does not drop it, so that restore shows only once it reaches Sluice's keys. A user's policy in a schema that sorts after Sluice's is dropped a moment earlier.

@@ -1,11 +1,13 @@
 # lost-order-hides-its-id: no command shows the id that a lost order drew
 
-**Open.** Found at b9791818 by a model that tested the core from outside.
+**Fixed.** Found at b9791818 by a model that tested the core from outside.
 
-**How it showed.** A restore loses an order whose drawn id was mailed. The replay stops at the draw, and says to `setval` past all the lost ids. No command shows those, so the operator can only guess.
+**How it showed.** The replay said to move the sequence past all the lost ids, and nothing listed them.
 
-**Cause.** A lost commit's description leaves out `Payload.Hold`, which has the id. The replay treats a draw as any reversible statement.
+**Cause.** A lost statement was shown with its arguments, and a drawn id is the result of its hold.
 
-**A fix to try.** Show the id in the lost writes. Better, have the replay pass a draw, and `setval` to at least each id that it replays.
+**Fix.** `sluice parked --json` shows it under `drew`, and the replay says so.
 
-**Test.** The slow story `slow/record/lost_order_hides_its_id.py`.
+**Test.** `TestALostStatementShowsTheIDThatItDrew`.
+
+**Cost.** None.

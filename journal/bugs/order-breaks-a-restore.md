@@ -1,11 +1,15 @@
-# order-breaks-a-restore: one order makes a restore into an empty database fail
+# order-breaks-a-restore: an order has Sluice make its tables in a database that awaits a dump
 
-**Open.** Found at b9791818 by a model that tested the operator's tools from outside.
+**Fixed.** Found at b9791818 by a model that tested the operator's tools from outside.
 
-**How it showed.** An order arrives between `createdb` and `pg_restore --single-transaction`. The restore fails with `function "sluice_unexpected" already exists`, and loads nothing.
+**How it showed.** After `dropdb` and `createdb`, one order arrived. `pg_restore --single-transaction` then failed, since `sluice_unexpected` existed.
 
-**Cause.** `prepare` in `pgdriver/pgdriver.go` makes Sluice's tables whenever they are missing, though an empty database may await a dump.
+**Cause.** Any request made the tables if they were missing.
 
-**A fix to try.** With a floor, make them only once the dump is known to have left them out, or in a replay.
+**Fix.** If the database has a floor, a request makes them only once some table has had an index for a second. A first version went by the batch's floor, and the script still failed, since that leaves out the batch's own lane. The lane's count now shows a history too, and each heartbeat tells the driver for the other requests.
 
-**Test.** The slow story `slow/operator/order_breaks_a_restore.py`.
+**Test.** `TestAWorkflowMakesNoTablesInADatabaseThatAwaitsADump`.
+
+**Cost.** If no dump will come to a database with no index, its loss is named only once somebody runs the SQL of `sluice tools sql`, as the status says.
+
+**Left.** A gateway still makes the tables for its notes, on a server that has been promoted or has listed standbys.

@@ -1,11 +1,13 @@
-# printed-sql-grants-no-execute: the printed SQL grants no `EXECUTE`
+# printed-sql-grants-no-execute: the role cannot call the function that the printed SQL makes
 
-**Open.** Found at b9791818 by a model that tested the operator's tools from outside.
+**Fixed.** Found at b9791818 by a model that tested the operator's tools from outside.
 
-**How it showed.** In a database that revokes `EXECUTE` from `PUBLIC` by default, an administrator runs what `tools sql` prints, and `tools check` finds no mistake. Nothing ever commits there. `sluice status` does say why.
+**How it showed.** Where functions are not public by default, `tools check` found no mistake, and nothing ever committed.
 
-**Cause.** `makeTablesSQL` in `pgdriver/install.go` grants only the tables, and `usableSQL` asks only about those.
+**Cause.** The SQL granted only the tables, and the check asked only about those.
 
-**A fix to try.** Grant `EXECUTE`, and check it.
+**Fix.** Both have `EXECUTE`. `tools sql` also prints its SQL if the tables exist and a grant is missing.
 
-**Test.** The slow story `slow/operator/printed_sql_grants_no_execute.py`.
+**Test.** `TestThePrintedSQLLetsARoleCallItsFunction`.
+
+**Cost.** None.

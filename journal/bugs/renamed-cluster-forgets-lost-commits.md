@@ -1,11 +1,13 @@
-# renamed-cluster-forgets-lost-commits: a backup that is restored under a new name forgets lost commits
+# renamed-cluster-forgets-lost-commits: a backup that is restored under a new name forgets what its databases must have
 
-**Open.** Found at b9791818 by a model that tested the operator's tools from outside.
+**Fixed.** Found at b9791818 by a model that tested the operator's tools from outside.
 
-**How it showed.** A backup and an older dump are restored elsewhere, under another name, and the operator applies the same file as Sluice advises. Five commits that the dump lacks stay `COMMITTED`, and nothing is parked. Under the old name all five are replayed.
+**How it showed.** A backup and an older dump were restored at another site, as `prod-dr`, and the operator applied the same file, as Sluice advised. Five commits that the dump lacked were not parked, and 11 of 6 pallets were sold.
 
-**Cause.** `noteTimeline` in `txn/lost.go` calls `forgetLosses` for any new name, since it takes the databases for other ones. The advice in `gateway/copy.go` says the opposite.
+**Cause.** The orderer took any new name for a staging copy, and cleared the tail, the floors and the bars.
 
-**A fix to try.** Forget only the databases whose `url` the first applied file changes, or none.
+**Fix.** From level 7 a name clears nothing. Lanes go by the cluster's identity, which a restore keeps, so the replay works as under the old name. To forget only where a `url` has changed was weighed: a new site has new addresses too, and its database may still await its dump, so neither the address nor the id tells it from staging.
 
-**Test.** The slow story `slow/operator/renamed_cluster_forgets_lost_commits.py`.
+**Test.** `TestARestoreOfSluiceHidesNoLossOfADatabase`, whose case "another name" used to demand the forgetting.
+
+**Cost.** A staging copy whose database lacks production's commits must replay them, or give the service a new name.

@@ -1,11 +1,13 @@
-# restore-returns-to-a-retired-database: after a restore, orders are confirmed into a database that has been replaced
+# restore-returns-to-a-retired-database: the runbook opens a restored cluster with the backup's configuration
 
-**Open.** Found at b9791818 by a model that tested the operator's tools from outside.
+**Fixed.** Found at b9791818 by a model that tested the operator's tools from outside.
 
-**How it showed.** A restore also takes the configuration back. If a database has moved since, and the old one still runs, new orders are confirmed into the old one.
+**How it showed.** A database had moved since the backup. After a restore by the runbook, new orders were confirmed into the old one.
 
-**Cause.** No step of the runbook up to `sluice open` applies the newer file.
+**Cause.** No step applied the newer file. The cluster cannot know that there is one.
 
-**A fix to try.** Add that step before `resend`, and to the help of `sluice open`.
+**Fix.** That is now the first step, before any resend, and the help of `sluice open` has it too.
 
-**Test.** The slow story `slow/operator/restore_returns_to_a_retired_database.py`.
+**Test.** The slow story `slow/operator/restore_returns_to_a_retired_database.py`, which follows the runbook.
+
+**Cost.** None.

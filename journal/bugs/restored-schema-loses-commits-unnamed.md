@@ -1,11 +1,15 @@
-# restored-schema-loses-commits-unnamed: a restore of the user's own schema loses commits unnoticed
+# restored-schema-loses-commits-unnamed: a dump of the shop's schema leaves Sluice's tables to vouch for what is gone
 
-**Open.** Found at b9791818 by a model that tested the operator's tools from outside.
+**Fixed.** Found at b9791818 by a model that tested the operator's tools from outside.
 
-**How it showed.** The shop's tables are in a schema of their own, and Sluice's are in `public`. `pg_dump -n app` and `pg_restore --clean` lose five confirmed orders. Nothing is parked, and 11 of 6 pallets are sold.
+**How it showed.** The shop's tables were in `app`, and Sluice's in `public`. `pg_dump -n app` and `pg_restore --clean` lost five confirmed orders. Nothing was parked, and 11 of 6 pallets were sold.
 
-**Cause.** The proof in `pgdriver/floor.go` reads only `sluice_progress`, which that dump does not touch. It is the loss of [restoring-one-schema](../restoring-one-schema.md), which was taken to have gone with the move.
+**Cause.** Sluice made its tables in the role's first schema, and took it that the user's rows were there.
 
-**A fix to try.** Keep a progress row in each schema that has a collection's table, and prove each. Or refuse a collection outside the schema of Sluice's tables.
+**Fix.** It makes them in a schema that has a collection. If the role cannot, nothing commits, and the reason names `sluice tools sql`, whose SQL makes them there and extends the search path. Tables that an earlier release has put elsewhere go on working, but `tools check` fails until that SQL has moved them. [The options](../noticing-a-restore.md).
 
-**Test.** The slow story `slow/operator/restored_schema_loses_commits_unnamed.py`.
+**Test.** `TestOwnTablesAreInASchemaWithACollection`.
+
+**Cost.** A role with a schema of its own now needs an administrator once.
+
+**Left.** [Several schemas](one-of-two-schemas-is-restored.md). A service with only statements, or whose collections' tables are made after Sluice's, still uses the first schema.

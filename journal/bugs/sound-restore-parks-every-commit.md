@@ -1,11 +1,13 @@
-# sound-restore-parks-every-commit: a sound dump's restore parks every commit as lost
+# sound-restore-parks-every-commit: an audit in the middle of a restore parks commits that the dump has
 
-**Open.** Found at b9791818 by a model that tested the operator's tools from outside.
+**Fixed.** Found at b9791818 by a model that tested the operator's tools from outside.
 
-**How it showed.** A dump with all 200 commits is restored, and one order arrives while its rows load. All 200 are parked as lost, and the database stays barred until a replay, which took 10 to 100 entries a second.
+**How it showed.** One order arrived while a dump with all 200 commits was loading. All 200 were parked as lost, and the database stayed barred.
 
-**Cause.** The lane's failed proof starts an audit. `Progress` in `pgdriver/lost.go` takes a missing or unloaded table for no commits, and never asks whether a restore is under way.
+**Cause.** The order's failed proof started an audit, which took a missing or empty table for no commits.
 
-**A fix to try.** Have the audit wait while a restore is under way.
+**Fix.** An audit reads Sluice's tables between two checks that no restore is under way, and otherwise tries again. Missing tables count only once they are known to be left out.
 
-**Test.** The slow story `slow/operator/sound_restore_parks_every_commit.py`.
+**Test.** `TestAnAuditWaitsForARestore`.
+
+**Cost.** Dropped tables are reported a second later.

@@ -71,7 +71,7 @@ func describeLostWrites(tools *catalog.Catalog, database string, lost *wire.Conf
 		case step.Op != nil && record.Writes(step.Op):
 			writes = append(writes, describeWrite(step.Resource, step.Op))
 		case step.Op == nil && step.Result == nil && payload.UnmarshalVT(step.Payload) == nil:
-			writes = append(writes, map[string]any{"tool": payload.Tool, "arguments": json.RawMessage(payload.Arguments)})
+			writes = append(writes, describedStatement{payload.Arguments, payload.Tool, catalog.DrawnID(payload.Hold)})
 		}
 	}
 	label := "writes"
@@ -80,6 +80,13 @@ func describeLostWrites(tools *catalog.Catalog, database string, lost *wire.Conf
 	}
 	text, _ := json.Marshal(map[string]any{label: writes}) // the values were checked at their calls
 	return text
+}
+
+// describedStatement is a call of a bufferable statement, as an operator is shown it.
+type describedStatement struct {
+	Arguments json.RawMessage `json:"arguments"`
+	Tool      string          `json:"tool"`
+	Drew      json.RawMessage `json:"drew,omitempty"`
 }
 
 // describedWrite is an operation on a record, as an operator is shown it.

@@ -38,7 +38,7 @@ func (s *server) checkDisks() error {
 	if group == "" {
 		return nil
 	}
-	return api.Errorf(api.Error_OVERLOADED, "the disks of %s are nearly full: enlarge them, or add a home", group)
+	return api.Errorf(api.Error_OVERLOADED, "the disks of %s are nearly full: enlarge them", group)
 }
 
 func (w *Watch) groupShortOfDisk() string {

@@ -91,3 +91,18 @@ func (b *Batch) Permits(ctx context.Context, database, server string) Answer {
 
 // IsFirstOn reports whether the lane's last verdict is another server's, which may have decided this batch too.
 func (b *Batch) IsFirstOn(server string) bool { return b.Permit != nil && b.AfterServer != server }
+
+// FloorHearer is a Replicated that is told of its floor with each heartbeat, so that it knows of it before any request.
+type FloorHearer interface {
+	HearFloor(Floor)
+}
+
+// IsEmpty reports whether there is nothing to show, under any name.
+func (f Floor) IsEmpty() bool {
+	for _, former := range f.Former {
+		if !former.IsEmpty() {
+			return false
+		}
+	}
+	return len(f.Lanes)+len(f.Keys) == 0
+}

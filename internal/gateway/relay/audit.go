@@ -235,6 +235,11 @@ func (a *auditor) compare(ctx context.Context, reply *wire.AuditReply) (lost int
 		return 0, err
 	}
 	floor := reply.Floor
+	if len(a.asked.Reaches) == 0 && len(floor.GetReaches())+len(floor.GetStatements()) > 0 {
+		if a.asked.Reaches, err = a.reachesAfterProof(ctx, floor); err != nil {
+			return 0, err
+		}
+	}
 	a.loss.Has = &wire.Floor{Reaches: slices.DeleteFunc(slices.Clone(a.asked.Reaches), func(r *wire.Reach) bool { return r.Number == 0 })}
 	if err := a.checkContested(ctx, reply.Contested); err != nil {
 		return 0, err
@@ -262,6 +267,14 @@ func (a *auditor) compare(ctx context.Context, reply *wire.AuditReply) (lost int
 			return 0, err
 		}
 	}
+}
+
+// reachesAfterProof asks again of a database that has shown no lane. A driver must know of the floor to tell that a dump is awaited.
+func (a *auditor) reachesAfterProof(ctx context.Context, floor *wire.Floor) ([]*wire.Reach, error) {
+	if proof := a.Prove(ctx, a.deadline(), a.bindFloor(floor)); proof.Kind == driver.Retry {
+		return nil, a.errorOf(proof)
+	}
+	return a.reaches(ctx)
 }
 
 func (a *auditor) askLog(ctx context.Context) (*wire.AuditReply, error) {

@@ -17,7 +17,15 @@ import (
 const proveEvery = time.Second
 
 // HearFloors takes those of a heartbeat.
-func (c *Relay) HearFloors(floors []*wire.Floor) { c.floors.Store(floors) }
+func (c *Relay) HearFloors(floors []*wire.Floor) {
+	c.floors.Store(floors)
+	latest := &retryLoop{Relay: c.latest.Load()}
+	for _, floor := range floors {
+		if hearer, ok := latest.config.Drivers[floor.Database].(driver.FloorHearer); ok {
+			hearer.HearFloor(latest.bindFloor(floor))
+		}
+	}
+}
 
 func (c *Relay) heardFloor(database string) *wire.Floor {
 	floors, _ := c.floors.Load().([]*wire.Floor)

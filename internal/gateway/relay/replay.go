@@ -196,7 +196,7 @@ func (r replayer) plan(ctx context.Context, next *wire.ReplayReply, step *wire.R
 	case c.Workflow == "": // it stands for all that is beyond the tail, and keeps its reason
 	case !c.IsIntent(): // its key may have expired, or have been deleted
 		step.Reason = "the database confirmed this, and no longer has its key: make it yourself unless it is there, and resolve it as done. " +
-			"If it drew an id, first use setval to move the sequence past all the lost ids"
+			"If it drew an id, first use setval to move the sequence past all the lost ids, which `sluice parked --json` shows under \"drew\""
 	case c.Lane == wire.ReplayLane(r.service.Name) && len(c.Copies) == 0: // of level 4
 		step.Reason = "the database has lost their replay, and may have the original"
 	case slices.ContainsFunc(next.Gaps, r.hasLaneFrom):

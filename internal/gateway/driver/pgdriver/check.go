@@ -12,15 +12,12 @@ import (
 	"sluice/internal/gateway/driver/pgdriver/early"
 )
 
-// usableSQL returns what keeps the role from using Sluice's own tables, or "".
-const usableSQL = `SELECT CASE
-	WHEN NOT ` + installedSQL + ` THEN CASE WHEN has_schema_privilege(current_schema(), 'CREATE') THEN '' ELSE
-		'Sluice''s own tables do not exist, and the role may not create them; grant it CREATE on its schema, ' ||
-		'or have an administrator run what "sluice tools sql" prints' END
-	ELSE (SELECT 'the role needs SELECT, INSERT, UPDATE and DELETE on ' || string_agg(DISTINCT name, ', ')
+// ungrantedSQL says what the role lacks to use Sluice's own tables. It is NULL if that is nothing.
+const ungrantedSQL = `SELECT coalesce((SELECT 'SELECT, INSERT, UPDATE and DELETE on ' || string_agg(DISTINCT name, ', ')
 		FROM unnest('{sluice_calls,sluice_progress,sluice_verdicts}'::text[]) name,
 			unnest('{SELECT,INSERT,UPDATE,DELETE}'::text[]) privilege
-		WHERE NOT has_table_privilege(name, privilege)) END`
+		WHERE NOT has_table_privilege(to_regclass(name), privilege)),
+	CASE WHEN NOT has_function_privilege(to_regproc('sluice_unexpected'), 'EXECUTE') THEN 'EXECUTE on sluice_unexpected' END)`
 
 // Check has the server describe every table and statement of the configuration, and runs no statement.
 func (d *Driver) Check(ctx context.Context, c *catalog.Catalog) (mistakes []string) {
@@ -33,9 +30,10 @@ func (d *Driver) Check(ctx context.Context, c *catalog.Catalog) (mistakes []stri
 		}
 		return err == nil
 	}
-	if !check("services."+d.service.Name, checkUsable) {
+	if !check("services."+d.service.Name, checkGranted) {
 		return mistakes
 	}
+	check("services."+d.service.Name, d.checkOwnSchema)
 	check("services."+d.service.Name, d.checkCanceller)
 	check("services."+d.service.Name, checkOwners)
 	check("services."+d.service.Name, d.checkStandbys)
@@ -107,12 +105,20 @@ func (d *Driver) checkGuardInstalled(ctx context.Context) []string {
 	return []string{"services." + d.service.Name + ": " + missing}
 }
 
-func checkUsable(ctx context.Context, conn *pgconn.PgConn) error {
-	var obstacle string
-	if _, err := exchange(ctx, conn, query{sql: usableSQL, onRow: scan(&obstacle)}); err != nil || obstacle == "" {
+func checkGranted(ctx context.Context, conn *pgconn.PgConn) error {
+	var ungranted string
+	if _, err := exchange(ctx, conn, query{sql: ungrantedSQL + " WHERE " + installedSQL, onRow: scan(&ungranted)}); err != nil || ungranted == "" {
 		return err
 	}
-	return misfitf("%s", obstacle)
+	return misfitf("the role needs %s", ungranted)
+}
+
+func (d *Driver) checkOwnSchema(ctx context.Context, conn *pgconn.PgConn) error {
+	s, err := ownSchemaOf(ctx, conn, d.service.Postgres.Collections)
+	if err != nil {
+		return err
+	}
+	return s.check()
 }
 
 // writableSQL is true if the role may write to the table $1 in any way.

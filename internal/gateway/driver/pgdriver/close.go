@@ -35,8 +35,8 @@ var _ driver.LaneCloser = (*Driver)(nil)
 func (d *Driver) CloseLane(ctx context.Context, deadline time.Time, lane string, intent *wire.StoppedIntent) (bool, driver.Answer) {
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
-	d.prepared.Store(false) // a lane often ends because its tables have gone, which only another gateway may have noticed
-	if err := d.prepare(ctx); err != nil {
+	// A lane often ends because its tables have gone, which only another gateway may have noticed.
+	if err := d.borrow(ctx, func(conn *pgconn.PgConn) error { return createOwnTables(ctx, conn, d.service.Postgres.Collections) }); err != nil {
 		return false, d.failed(driver.Retry, err)
 	}
 	var at progress

@@ -23,7 +23,10 @@ const indexRetryEvery = 5 * time.Second
 
 // createTables makes the tables that are missing, and starts on their indexes.
 func (d *Driver) createTables(ctx context.Context, conn *pgconn.PgConn) error {
-	if err := createOwnTables(ctx, conn); err != nil {
+	if err := d.checkNoDumpIsAwaited(ctx, conn); err != nil {
+		return err
+	}
+	if err := createOwnTables(ctx, conn, d.service.Postgres.Collections); err != nil {
 		return err
 	}
 	for _, records := range d.service.Postgres.Collections {

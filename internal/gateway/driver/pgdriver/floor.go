@@ -15,8 +15,9 @@ import (
 // the database has the end of its confirmed history. The check locks Sluice's tables against a restore until the transaction ends.
 
 const (
-	hasNumberSQL  = `SELECT sluice_unexpected() WHERE coalesce((SELECT decided FROM sluice_progress WHERE lane = $1), 0) < $2::numeric`
-	hasAnswersSQL = `SELECT sluice_unexpected() WHERE EXISTS (` + unansweredSQL + `)`
+	hasNumberSQL = `SELECT sluice_unexpected() WHERE coalesce((SELECT decided FROM sluice_progress WHERE lane = $1), 0) < $2::numeric`
+	// hasAnswersSQL names sluice_progress for its lock, since that is the first table that a restore alters.
+	hasAnswersSQL = `SELECT sluice_unexpected() WHERE EXISTS (` + unansweredSQL + `) OR EXISTS (SELECT FROM sluice_progress WHERE false)`
 )
 
 var errBehind = errors.New("it lacks commits that it has confirmed, or Sluice's record of them, or a session that restores a dump is still open; see `sluice replay --help`")
@@ -71,8 +72,7 @@ func (d *Driver) proveOn(ctx context.Context, conn *pgconn.PgConn, floor driver.
 func (d *Driver) Prove(ctx context.Context, deadline time.Time, floor driver.Floor) driver.Answer {
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
-	hasHistory := len(d.underOwnName().proofOf(floor)) > 0
-	d.hasHistory.Store(hasHistory)
+	d.HearFloor(floor)
 	var restored string
 	err := d.borrowBy(ctx, d.pool.Acquire, func(conn *pgconn.PgConn) error {
 		if _, err := exchange(ctx, conn, query{sql: restoredSQL, onRow: scan(&restored)}); err != nil {
@@ -80,7 +80,11 @@ func (d *Driver) Prove(ctx context.Context, deadline time.Time, floor driver.Flo
 		}
 		d.primary.extendSightings()
 		if restored != "t" {
-			return d.checkOwnTables(ctx, conn, floor)
+			if err := d.checkLeftOut(ctx, conn); err != nil || floor.IsEmpty() {
+				return err
+			}
+			d.prepared.Store(false)
+			return errBehind
 		}
 		d.tablesMissed.Store(nil)
 		if err := d.primary.keepMark(ctx, conn); err != nil {
@@ -89,7 +93,7 @@ func (d *Driver) Prove(ctx context.Context, deadline time.Time, floor driver.Flo
 		if err := d.primary.keepPrimaries(ctx, conn); err != nil {
 			return err
 		}
-		if err := addRestoreConstraint(ctx, conn); err != nil {
+		if err := addRestoreSigns(ctx, conn); err != nil {
 			return err
 		}
 		return d.proveOn(ctx, conn, floor)
@@ -97,12 +101,9 @@ func (d *Driver) Prove(ctx context.Context, deadline time.Time, floor driver.Flo
 	switch {
 	case errors.Is(err, errBehind):
 		return d.failed(driver.Mismatch, err)
+	case errors.Is(err, errRestoring) && floor.IsEmpty(): // a new database has no tables either
 	case err != nil:
 		return d.failed(driver.Retry, err)
-	case restored != "t" && hasHistory:
-		answer := d.failed(driver.Retry, errRestoring)
-		answer.Behind = true
-		return answer
 	}
 	return driver.Answer{Kind: driver.Done}
 }

@@ -282,7 +282,7 @@ func (p *primary) noteRoles(ctx context.Context, h *host, standbys []string) err
 		return err
 	}
 	defer closeConnection(conn)
-	if err := createOwnTables(ctx, conn); err != nil {
+	if err := createOwnTables(ctx, conn, p.collections); err != nil {
 		return err
 	}
 	queries := append(noteRun(), notePrimary(h.row, p.witnessedRestore()), query{sql: flushOnlySQL})

@@ -29,8 +29,7 @@ func (d named) Progress(ctx context.Context, deadline time.Time) (map[string]dri
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
 	lanes := map[string]driver.Progress{}
-	err := d.ask(ctx, d.readProgress(lanes))
-	if err != nil && !hasCode(err, undefinedTable) {
+	if _, err := d.askOwnTables(ctx, d.readProgress(lanes)); err != nil {
 		return nil, d.failed(driver.Retry, err)
 	}
 	return lanes, driver.Answer{Kind: driver.Done}
@@ -55,15 +54,16 @@ func (d *Driver) Unanswered(ctx context.Context, deadline time.Time, keys []driv
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
 	list, _ := json.Marshal(keys) // strings always can be
-	err := d.ask(ctx, query{sql: unansweredSQL, params: [][]byte{list}, onRow: func(_ []pgconn.FieldDescription, c [][]byte) {
+	gone, err := d.askOwnTables(ctx, query{sql: unansweredSQL, params: [][]byte{list}, onRow: func(_ []pgconn.FieldDescription, c [][]byte) {
 		unanswered = append(unanswered, string(c[0]))
 	}})
-	if hasCode(err, undefinedTable) {
+	if err != nil {
+		return nil, d.failed(driver.Retry, err)
+	}
+	if gone {
 		for _, key := range keys {
 			unanswered = append(unanswered, key.Name)
 		}
-	} else if err != nil {
-		return nil, d.failed(driver.Retry, err)
 	}
 	return unanswered, driver.Answer{Kind: driver.Done}
 }
@@ -103,7 +103,7 @@ func (d *Driver) CloseVote(ctx context.Context, deadline time.Time, lane string)
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
 	err := d.borrow(ctx, func(conn *pgconn.PgConn) error {
-		if err := createOwnTables(ctx, conn); err != nil {
+		if err := createOwnTables(ctx, conn, d.service.Postgres.Collections); err != nil {
 			return err
 		}
 		if _, err := d.closeLane(ctx, conn, voteName(d.service.Name, lane)); err != nil {

@@ -74,7 +74,7 @@ func (p *primary) storeMark(ctx context.Context, conn *pgconn.PgConn, timeline *
 			timeline.Inherited = append(timeline.Inherited, parseNumber(c[1]))
 		}
 	}}
-	err := createOwnTables(ctx, conn)
+	err := createOwnTables(ctx, conn, p.collections)
 	if err == nil {
 		write := query{sql: markSQL, params: texts(name, number(proposed)), parseAgain: true}
 		_, err = exchange(ctx, conn, write, read, query{sql: flushOnlySQL, parseAgain: true})

@@ -52,6 +52,7 @@ func (s server) precedes(other server) bool {
 // primary is the server that a driver uses, and the driver's sockets.
 type primary struct {
 	service     string
+	collections []*catalog.Records
 	acceptsLoss bool           // its service says accept_lost_commits
 	config      *pgconn.Config // of a plain connection, which is of no term
 	login       login
@@ -80,7 +81,7 @@ type primary struct {
 // newPrimary has every session that is opened with config go to the primary. That is watched from its first use until life ends.
 func newPrimary(life context.Context, service *catalog.Service, config *pgconn.Config) *primary {
 	p := &primary{
-		service: service.Name, acceptsLoss: service.Postgres.AcceptsLostCommits,
+		service: service.Name, collections: service.Postgres.Collections, acceptsLoss: service.Postgres.AcceptsLostCommits,
 		config: config.Copy(), login: login(service.Postgres.URL), pooler: poolerCheck{service: service.Name}, sockets: map[*socket]struct{}{},
 	}
 	p.config.AfterConnect = nil

@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"sluice/internal/gateway/driver"
+	"sluice/internal/gateway/driver/pgdriver/pgtest"
+	"sluice/internal/lab/knownbug"
 	"sluice/internal/transport/wire"
 )
 
@@ -94,4 +96,56 @@ func TestALaneIsClosedAlthoughItsTablesHaveJustBeenDropped(t *testing.T) {
 			l.Fatal(applied, answer.Reason)
 		}
 	}})
+}
+
+func TestAReplayWritesToNoTableThatItsRestoreHasLeft(t *testing.T) {
+	replay := func(l *lab, want string) *wire.Verdict {
+		batch := l.taking()
+		batch.Intents[0].Replay = &driver.Replay{Inexact: true}
+		verdicts := l.finish(batch)
+		l.wantVerdicts(verdicts, want)
+		return verdicts[0]
+	}
+	loseOne := func(l *lab, options ...string) {
+		l.start(stockSchema, stockConfig)
+		l.take()
+		dump := l.db.DumpSQL(l, append(options, "--clean")...)
+		l.take()
+		l.restore(dump)
+		l.after--
+		l.open()
+	}
+	runAll(t, map[string]func(*lab){
+		"and to all others": func(l *lab) {
+			loseOne(l)
+			replay(l, "accepted")
+			l.want("SELECT n FROM stock WHERE k = 'a'", "98")
+		},
+		"until the operator says so": func(l *lab) {
+			loseOne(l, "--exclude-table=stock")
+			l.wantIn(replay(l, "refused").Reason, "did not replace")
+			l.want("SELECT n FROM stock WHERE k = 'a'", "98")
+			l.db.Run(l, "DROP FUNCTION sluice_unexpected")
+			l.runPrintedSQL()
+			replay(l, "accepted")
+		},
+	})
+}
+
+func TestARestoreOfOneOfTwoSchemasIsNoticed(t *testing.T) {
+	if knownbug.Open(t, "one-of-two-schemas-is-restored", "the loss goes unnoticed") {
+		return
+	}
+	l := newLab(t, pgtest.Start(t))
+	l.start(stockSchema+"; CREATE SCHEMA billing; CREATE TABLE billing.bills (n int)", stockConfig,
+		statement("bill", "bufferable", "INSERT INTO billing.bills VALUES (1)", ""))
+	l.take()
+	dump := l.db.DumpSQL(l, "--clean", "--schema=billing")
+	batch := l.batch(steps{l.add("stock/a", -1), l.call("bill", "{}")})
+	batch.Lane = takingLane
+	l.wantVerdicts(l.finish(batch), "accepted")
+	l.restore(dump)
+	if answer := l.driver.Prove(l.Context(), soon(), driver.Floor{Lanes: map[string]uint64{takingLane: l.after}}); answer.Kind == driver.Done {
+		t.Fatal("the loss goes unnoticed")
+	}
 }

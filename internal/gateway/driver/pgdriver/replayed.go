@@ -30,6 +30,10 @@ const variableSQL = `SELECT attname FROM pg_attribute JOIN pg_type t ON t.oid = 
 // deleteSpreadsSQL is true if a foreign key passes on a delete from the table $1.
 const deleteSpreadsSQL = `SELECT EXISTS (SELECT FROM pg_constraint WHERE confrelid = $1::regclass AND confdeltype NOT IN ('a', 'r'))`
 
+// escapedRestoreSQL is true if a dump has made Sluice's tables, and the table $1 is older than those. A dump makes functions
+// before any table, and schema.sql makes its function last, so the order of their OIDs tells both.
+const escapedRestoreSQL = `SELECT $1::regclass::oid < made AND made < to_regclass('sluice_progress')::oid FROM (SELECT to_regproc('sluice_unexpected')::oid made) f`
+
 // noteOverwritten has an accepted verdict keep what a record held before the intent overwrote it unread.
 // Of a record to which it only added, it keeps whether that existed.
 func noteOverwritten(v *wire.Verdict, u *usage, before []byte) {
@@ -67,6 +71,9 @@ func (s *stepper) checkReplayed(ctx context.Context, w rowWrite) error {
 	if s.Replay == nil || !s.Pass.Kind.Writes() || u.records == s.driver.markers {
 		return nil
 	}
+	if err := s.checkRestoredTogether(ctx, u); err != nil {
+		return err
+	}
 	found := func(value []byte) bool { return slices.Contains(s.Replay.Overwritten, digestOfRecord(u, value)) }
 	isRecorded := len(s.Replay.Overwritten) > 0 && (u.firstStep >= s.Replay.Unrecorded || found(s.records[u].initial))
 	switch addCreates := u.addsUnread() && s.records[u].initial == nil; {
@@ -101,6 +108,18 @@ func (s *stepper) checkReplayed(ctx context.Context, w rowWrite) error {
 		return inexact("the column %s of %s may get another default than it did", variable[i], w.u.resource())
 	}
 	return nil
+}
+
+// checkRestoredTogether refuses a table for which Sluice's own do not speak. Otherwise:
+//
+//	a newer foreign key keeps pg_restore from replacing a table     sluice_progress goes back     the replay makes each add again
+func (s *stepper) checkRestoredTogether(ctx context.Context, u *usage) error {
+	var escaped string
+	if _, err := s.send(ctx, query{sql: escapedRestoreSQL, params: texts(u.Qualified), onRow: scan(&escaped)}); err != nil || escaped != "t" {
+		return err
+	}
+	return misfitf("the restore that made Sluice's tables did not replace %s, which may have these writes: restore all from one dump. "+
+		"If all are as of one moment, run DROP FUNCTION sluice_unexpected, and then what `sluice tools sql` prints", u.name)
 }
 
 // mayReadClock takes a column's JSON. A date or a time may also be within a range, a composite or an array.

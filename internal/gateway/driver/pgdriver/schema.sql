@@ -46,4 +46,11 @@ DO $$ DECLARE name regclass; BEGIN
             THEN pg_advisory_lock(hashtext('sluice restore'), tableoid::int) IS NOT NULL END) %s $add$,
             name, CASE WHEN pg_relation_size(name) > 8e6 THEN 'NOT VALID' END);
     END LOOP;
+
+    -- Allows nothing and refuses nothing. A restore drops policies before any key, index or trigger, and makes them last.
+    -- Nothing commits while the table has this comment and lacks this policy.
+    IF NOT EXISTS (SELECT FROM pg_policy WHERE polrelid = 'sluice_progress'::regclass AND polname = '~sluice_restored') THEN
+        CREATE POLICY "~sluice_restored" ON sluice_progress AS RESTRICTIVE USING (true);
+    END IF;
+    COMMENT ON TABLE sluice_progress IS 'Sluice waits for a restore to end while this table lacks its policy.';
 END $$;

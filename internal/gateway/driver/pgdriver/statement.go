@@ -64,6 +64,9 @@ func (d *Driver) sendOnce(ctx context.Context, deadline time.Time, call *driver.
 	if call.Tool.Tier == catalog.Read {
 		return d.unlessRestoring(ctx, d.transact(ctx, deadline, pgx.ReadOnly, run)), false
 	}
+	if !d.prepared.Load() {
+		d.HearFloor(call.Floor)
+	}
 	answer := d.transact(ctx, deadline, pgx.ReadWrite, func(ctx context.Context, tx pgx.Tx) (driver.Answer, error) {
 		if err := d.proveOn(ctx, tx.Conn().PgConn(), call.Floor); err != nil {
 			return driver.Answer{}, err

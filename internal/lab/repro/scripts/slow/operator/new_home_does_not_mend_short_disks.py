@@ -1,6 +1,6 @@
-"""The three disks have 8% free. The runbook says "Enlarge the disks, one replica at a time, or add a home for new ids".
-The operator adds a home with room, so new workflows must be taken again. The disks are tmpfs, in a mount namespace of the script's own.
---control: the operator makes room instead.
+"""The three disks have 8% free. The operator adds a home if the refusal advises that, and otherwise makes room.
+New workflows must then be taken again. The disks are tmpfs, in a mount namespace of the script's own.
+--control: the operator makes room whatever the advice.
 """
 
 import os
@@ -29,7 +29,7 @@ def story():
         for disk in disks:
             run("fallocate", "-l", shutil.disk_usage(disk).free - (32 << 20), f"{disk}/filler")
         until("new work is refused", lambda: all("attempt" not in b for b in begins()), 15)
-        if CONTROL:
+        if CONTROL or "add a home" not in str(begins()):
             for disk in disks:
                 os.remove(f"{disk}/filler")
         else:

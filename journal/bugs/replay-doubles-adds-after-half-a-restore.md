@@ -1,0 +1,15 @@
+# replay-doubles-adds-after-half-a-restore: a restore puts back Sluice's tables, and fails to replace one of the user's
+
+**Fixed** for collections. A model that tested the operator's tools from outside gave the lead, by reading.
+
+**How it showed.** In a test, a restore with `--clean` left the stock as it was, as a newer foreign key would make it. The replay took a unit again.
+
+**Cause.** Sluice's tables were believed to speak for every table.
+
+**Fix.** A dump makes functions before tables, and Sluice makes its function after its tables. So their OIDs show whether a dump has made them, and whether a collection's table is older than that restore. The replay stops at such a table, whatever its flags.
+
+**Test.** `TestAReplayWritesToNoTableThatItsRestoreHasLeft`.
+
+**Cost.** A query for each replayed write. Schemas that were restored in several runs need the step that the message names.
+
+**Left.** SQL that `--inexact` runs again, and a reload of data alone.
