@@ -49,6 +49,9 @@ A credit with `min = 0` had the same gap. Three of the driver's tests had used o
 
 ## What it costs
 
+An ordinary order gets its customer, inserts its lines with a statement, and takes from one popular row, with a call of 0.5 s. In two runs on four cores of a busy machine, 400 were offered at 34 and 37 a second, beside as many other workflows.
+The last ended 0.5 s after the offers, which is its own call. The costs below are counted, and were not timed. Nor was the trigger, on a fold of many rows.
+
 - A row that is absent, barred, or only checked takes up to four more round trips. An ordinary `get` of a row that exists takes none.
 - Writers of an absent row's table wait for the call. `sluice why` names that table.
 - Documents in PostgreSQL need prepared transactions for their reads.
