@@ -56,6 +56,19 @@ func TestASlowedKeysSealsGoOnInTheirOrderWhileOtherKeysOwePurchases(t *testing.T
 	})
 }
 
+func TestPurchasesFromBeforeLevel7CountAgainstEveryKey(t *testing.T) {
+	w := newWorld(t)
+	w.step("start-at-level 6")
+	onSlowedKey(w, false)
+	if got := buyUnder(w, "quiet", 9); strings.Contains(got, "committed") {
+		t.Errorf("at level 6 a seal passes another key's:\n%s", got)
+	}
+	w.step("raise-level")
+	if got := w.playSeam("tick 100ms"); strings.Contains(got, "committed") {
+		t.Errorf("the slowed key's backlog is forgotten:\n%s", got)
+	}
+}
+
 // withTooManySlowedKeys has seals wait for one slowed key more than may have a queue.
 func withTooManySlowedKeys(t *testing.T) *world {
 	w := newWorld(t)
