@@ -6,7 +6,7 @@
 
 **Cause.** Sluice's tables were believed to speak for every table.
 
-**Fix.** A dump makes functions before tables, and Sluice makes its function after its tables. So their OIDs show whether a dump has made them, and whether a collection's table is older than that restore. The replay stops at such a table, whatever its flags.
+**Fix.** A dump makes functions, then tables, then keys, and Sluice makes each table with its key. So their OIDs show whether a dump has made them, and whether a collection's table is older than that restore. The replay stops at such a table, whatever its flags. The first version went only by the function, which outlives dropped tables. It took tables that Sluice had made anew for a dump's, as two older tests showed.
 
 **Test.** `TestAReplayWritesToNoTableThatItsRestoreHasLeft`.
 

@@ -30,9 +30,11 @@ const variableSQL = `SELECT attname FROM pg_attribute JOIN pg_type t ON t.oid = 
 // deleteSpreadsSQL is true if a foreign key passes on a delete from the table $1.
 const deleteSpreadsSQL = `SELECT EXISTS (SELECT FROM pg_constraint WHERE confrelid = $1::regclass AND confdeltype NOT IN ('a', 'r'))`
 
-// escapedRestoreSQL is true if a dump has made Sluice's tables, and the table $1 is older than those. A dump makes functions
-// before any table, and schema.sql makes its function last, so the order of their OIDs tells both.
-const escapedRestoreSQL = `SELECT $1::regclass::oid < made AND made < to_regclass('sluice_progress')::oid FROM (SELECT to_regproc('sluice_unexpected')::oid made) f`
+// escapedRestoreSQL is true if a dump has made Sluice's tables, and the table $1 is older than that restore. The order of OIDs tells both.
+// A dump makes functions, then tables, then keys, while schema.sql makes each table with its key.
+const escapedRestoreSQL = `SELECT $1::regclass::oid < function AND function < calls AND calls < progress
+		AND progress < (SELECT oid FROM pg_constraint WHERE conrelid = calls AND contype = 'p')
+	FROM (SELECT to_regproc('sluice_unexpected')::oid, to_regclass('sluice_calls')::oid, to_regclass('sluice_progress')::oid) own (function, calls, progress)`
 
 // noteOverwritten has an accepted verdict keep what a record held before the intent overwrote it unread.
 // Of a record to which it only added, it keeps whether that existed.
