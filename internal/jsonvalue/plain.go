@@ -8,6 +8,9 @@ import (
 // maxShift bounds the zeros that one number can gain, since 1e999999999 would take a gigabyte.
 const maxShift = 64
 
+// safeDigits fit in a float. A longer integer is a bigint to JavaScript, so a number that had an exponent keeps a point.
+const safeDigits = 15
+
 // floatMark ends a float that one SDK's code hands to another's: see docs/protocol/sdks.md.
 const floatMark = "e0"
 
@@ -66,6 +69,9 @@ func plainNumber(number string) string {
 	whole, fraction = strings.TrimLeft(digits[:point], "0"), digits[point:]
 	if whole == "" {
 		whole = "0"
+	}
+	if fraction == "" && len(whole) > safeDigits {
+		fraction = "0"
 	}
 	return strings.TrimSuffix(whole+"."+fraction, ".")
 }

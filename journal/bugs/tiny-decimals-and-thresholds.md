@@ -12,4 +12,6 @@ Respelling the arguments when the call is bound would have covered records and S
 
 **Test.** `TestPlainKeepsTheDigitsAndDropsTheExponent`, `test_a_decimal_is_sent_with_no_exponent` in `sdk/python/tests/test_exact_values.py`, and the slow story `slow/field/tiny_decimals_and_thresholds.py`.
 
+The first form of this made an integer of the float 1e16, which TypeScript then took for a `bigint`. [An older bug's script](typescript-update-makes-a-record-unreadable.md) showed that, so a number of over 15 digits now keeps a point.
+
 **Cost.** One pass over each value that a template copies, which was not measured. A request with an exponent that an old gateway sends and a new one resends has the same key and value, in two spellings.

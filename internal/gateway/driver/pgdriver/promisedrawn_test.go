@@ -110,6 +110,9 @@ func (l *lab) playDrawn(dice *rand.Rand) (story []string) {
 			if v.Kind == wire.Verdict_ACCEPTED && prepared[i] != nil {
 				v = l.tryToPrepare(promises[i].Pass.Promise, prepared[i]...)
 			}
+			if v.Kind == wire.Verdict_BUSY {
+				l.Logf("promise %d: %v", promises[i].Pass.Promise, v)
+			}
 			// A fold may find that out before a refusal that the stepper finds first, and the preparation may then wait for a rival before it is refused.
 			if v.Readiness == wire.Readiness_NEEDED || movedEarly && v.Kind == wire.Verdict_BUSY {
 				v.Kind = wire.Verdict_REFUSED

@@ -30,7 +30,8 @@ _PLAIN_SCALARS = (type(None), str, int, float, bool, *exact.DECIMALS)
 EXACT_SCALARS = frozenset({str, int, bool})
 """Most parts of a large value have one of these types, and need none of the checks."""
 _FLOAT_MARK = "e0"
-_MAX_SHIFT = 64  # the zeros that a number may gain by losing its exponent, as in internal/jsonvalue/plain.go
+_MAX_SHIFT = 64  # the zeros that a number may gain by losing its exponent
+_SAFE_DIGITS = 15  # a longer integer is a bigint to JavaScript
 _scalar = json.JSONEncoder(ensure_ascii=False, allow_nan=False).encode
 _string = json.encoder.encode_basestring
 
@@ -61,8 +62,7 @@ def encode(value: Any, *, ordered: bool = False, marked: bool = False) -> str:
     if isinstance(value, Decimal):
         if not value.is_finite():
             raise ValueError(f"{value!r} cannot be sent as JSON")
-        text = str(value)
-        return f"{value:f}" if "E" in text.upper() and abs(value.adjusted()) <= _MAX_SHIFT else text
+        return _without_exponent(value)
     if isinstance(value, list | tuple):
         return "[" + ",".join(encode(item, ordered=ordered, marked=marked) for item in value) + "]"
     if isinstance(value, Mapping):
@@ -72,6 +72,15 @@ def encode(value: Any, *, ordered: bool = False, marked: bool = False) -> str:
     if isinstance(value, bytes):
         return _string(to_base64(value))
     return encode(fields_of(value), ordered=ordered, marked=marked)
+
+
+def _without_exponent(number: Decimal) -> str:
+    """Keeps the rules of internal/jsonvalue/plain.go."""
+    text = str(number)
+    if "E" not in text.upper() or abs(number.adjusted()) > _MAX_SHIFT:
+        return text
+    text = f"{number:f}"
+    return f"{text}.0" if "." not in text and number.adjusted() >= _SAFE_DIGITS else text
 
 
 def kept_decimals(document: Any) -> Any:
