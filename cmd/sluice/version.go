@@ -3,7 +3,7 @@ package main
 import "runtime/debug"
 
 // version is that of the newest entry in CHANGELOG.md. A test keeps the SDKs' packages in step with it.
-const version = "0.4.0"
+const version = "0.5.0"
 
 // commit is set by the release build. Other builds have it from Go, if they were made in a clone.
 var commit string

@@ -8,7 +8,7 @@ name: sluice
 x-certs: &certs { type: bind, source: ./secrets/certs/node, target: /certs, read_only: true, bind: { create_host_path: false } }
 
 x-node: &node
-  image: ${SLUICE_IMAGE:-localhost/sluice:0.4.0}
+  image: ${SLUICE_IMAGE:-localhost/sluice:0.5.0}
   restart: unless-stopped
   read_only: true
   cap_drop: [ALL]
