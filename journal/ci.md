@@ -96,3 +96,15 @@ No assertion, limit or workload was meant to change. Somebody else must check th
 A later part of the quick run tried 80 of 277, and its control passed every suite. 72 were caught. Seven had no verdict when they were stopped after 100 s: `held-call-overtakes-a-renewal`, `jobs-in-the-order-of-an-index`,
 `long-backlog-hides-a-moved-tool`, `no-fencing-of-relays`, `raised-lifetime-revives-a-key`, `rescue-beside-a-lost-historys-hold` and `rewound-log-is-known-by-position-alone`.
 One did not compile, and is caught now that it does. The list's test had only parsed each break, and now checks its types.
+
+## Whole runs since 0693ddee
+
+| commit | beside it | result | causes |
+| --- | --- | --- | --- |
+| 0693ddee, from a fresh clone | nothing | 4 of 45 stages failed | Three causes, all in [flaky-tests](flaky-tests.md) |
+| the work that b9791818 brought back | nothing | 1 of 46 failed | `TestALine` [demanded that a follower commits](flaky-tests.md#tests-that-demanded-a-fold) |
+| 96dc02ca | other work, at a load of 60 to 110 | 2 of 49 failed, in 19 minutes | Both failed every time. The packages' version was still 0.4.0, and a change had [made an integer of the float 1e16](bugs/tiny-decimals-and-thresholds.md) |
+
+Each job of tests now has a session of its own. Linux's autogroups had given the whole run one share of the CPU, and each of PostgreSQL's processes another.
+Beside one such rival a busy process got 12% of its core, and waited up to 148 ms. In its own session it got 48%, and waited 10 ms. Beside real tests the longest wait fell only from 37 ms to 23.
+The driver's tests have three shards, since they had run alone for the last four minutes.

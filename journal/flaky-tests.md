@@ -272,3 +272,25 @@ Three cases of `TestClockStep` used up their eight minutes before they had start
 ## A replay that did not say where it had stopped
 
 `TestNoReplayRepeatsAWriteWhoseRecordWasDropped/the_function_too` twice had a replay fail with "relation does not exist", on a crowded machine. **The driver was wrong.** It closes a lane first, and trusted its memory that the tables exist, though only the other gateway had met their absence. It now looks each time. The test is unchanged, and `TestALaneIsClosedAlthoughItsTablesHaveJustBeenDropped` fails without the fix.
+
+## Tests that demanded a fold
+
+`TestALine` failed in CI after 0.49 s: two followers had given way, where one should have committed. Under freezes it failed 5 runs of 37.
+
+- **The test was wrong.** A follower rightly gives way after 250 ms in a statement, 200 ms behind a COMMIT, 20 ms at a lock or 500 ms of connecting. With the first limit cut to 1 ms, 23 subtests failed. Tests that demand a fold or a follower now lift those limits. The others keep them.
+- **The driver was wrong too.** A server frees the rows of the batch ahead a moment before its advisory lock, and on a crowded core it may be put aside just then. Only a follower with a guard waited for that lock. Any other gave way, which rests the line. All followers now wait for it.
+
+Which of the two CI met is not known. To hold the follower back in the test was rejected, since the test could not tell a guarded follower, whose overlap it must keep.
+Afterwards the line's three tests passed 31 frozen runs each.
+
+`make shake` is that way of running a test: 20 times, under the race detector, crowded on three cores, and with processes frozen for up to 400 ms.
+
+## One rule for ports
+
+Three Go packages each had a copy of the rule, and one copy had lacked the UDP twin. They now share `socket/ports`. The scripts keep the same rule in Python.
+
+## What is still without a cause
+
+- **The shutout.** It passed 613 more runs without the race detector. One guess was that the last workflow met a gateway whose view still refused commits. In 45 runs the refusals ended at least 4.4 s before that workflow, on a clock that does not depend on the machine, so that is not it.
+- **`TestPromisesOnDrawnSchemas/16`** failed in one frozen pass over all 222 tests of the driver, as the only one. A preparation was busy in the stepper's story, and accepted in the fold's. Ten more frozen runs passed. A freeze within one of the preparation's real-time limits would explain it, and busy is no wrong answer. The test now logs why a promise was busy.
+- **`TestWhatAPromiseHasReadIsLocked`** met a statement's time-out in one frozen run of seven, probably for the same reason.
