@@ -23,3 +23,5 @@ The choice is between a silent comparison and silent arithmetic on money. `z.num
 **Test.** `test_a_fraction_compares_with_a_float_by_its_digits` in `sdk/python/tests/test_exact_values.py`. The slow story `slow/clients/decimal_compares_wrong.py` still shows the rest.
 
 **Cost.** An operation on such a `Decimal` is a call of a Python function. `type(x) is Decimal` is false.
+
+**The attempt to break it.** A tester passed the subclass to SQLAlchemy, `sqlite3`, Pydantic, `pickle`, `statistics` and LangGraph, beside 0.5.0's SDK. That found [a wrong value](untyped-rate-is-cast-to-an-integer.md).

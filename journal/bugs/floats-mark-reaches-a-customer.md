@@ -11,3 +11,5 @@
 **Test.** `TestAnotherSDKsMarkForAFloatIsNotPassedOn`, `TestANumberReachesAServiceWithNoExponent`, and the slow story `slow/clients/floats_mark_reaches_a_customer.py`.
 
 **Cost.** One search for "e0" in each value that Go decodes. It was not measured.
+
+**The attempt to break it.** A tester mailed ten numbers from Python, with exponents, trailing zeros and signs. Each kept its value and digits. Go and TypeScript were not tried.

@@ -11,3 +11,5 @@
 **Test.** `test_a_quote_excuses_only_its_own_place` in `sdk/python/tests/test_exact_values.py`, and the slow story `slow/clients/quote_hides_a_bad_argument.py`.
 
 **Cost.** A validator of a whole model or list that objects to a placeholder's text now fails the call.
+
+**The attempt to break it.** A tester put a quote in about 25 shapes of argument, beside 0.5.0's SDK. Two sound calls had become refusals, and pass again: a model whose default is made from the quoted field, and a parameter whose validator raises an `IndexError` at the quote (`test_a_quote_excuses_what_follows_from_its_own_error`). Such an error within a model has no place, so it still fails the call before the commit. So does a quote as a key that is no `str`.

@@ -11,3 +11,5 @@
 **Test.** `test_a_validator_of_an_int_is_handed_a_decimal` in `sdk/python/tests/test_exact_values.py`, and the slow story `slow/clients/validator_is_handed_a_float.py`.
 
 **Cost.** A validator that multiplied its input by a float now raises.
+
+**The attempt to break it.** A tester loaded fractions as 28 types, such as enums, times and unions, beside 0.5.0's SDK. Only [a union of `float` and `Decimal`](untyped-rate-is-cast-to-an-integer.md) had become worse.

@@ -2,11 +2,13 @@
 
 import dataclasses
 import pickle
+import sqlite3
 from decimal import Decimal
 from typing import Annotated, Any, Literal
 
 import pydantic
 import pytest
+import sqlalchemy
 
 from sluice import sluice_pb2 as pb
 from sluice._values.codec import Codec
@@ -39,6 +41,20 @@ def test_a_fraction_compares_with_a_float_by_its_digits() -> None:
     assert score in {Decimal("0.8")} and pickle.loads(pickle.dumps(score)) == 0.8
     with pytest.raises(TypeError):
         score * 0.5
+
+
+def test_a_library_takes_a_fraction_for_a_decimal(monkeypatch: pytest.MonkeyPatch) -> None:
+    rate, cents = decode("0.80"), sqlalchemy.column("cents", sqlalchemy.Integer)
+    assert [type(each.right.type) for each in (cents * rate, cents >= 1 - rate)] == [sqlalchemy.Numeric] * 2
+    monkeypatch.setitem(sqlite3.adapters, (Decimal, sqlite3.PrepareProtocol), str)
+    assert sqlite3.adapt(rate) == "0.80"
+
+
+@pytest.mark.parametrize("kind", [float | Decimal, int | float | Decimal | None])
+@pytest.mark.parametrize("text", ["10.50", "0.80", "0.12345678901234567890"])
+def test_a_union_with_a_float_keeps_a_decimal(kind: Any, text: str) -> None:
+    assert repr(Codec(kind).round_trip(Decimal(text))[1]) == f"Decimal('{text}')"
+    assert type(Codec(kind, for_code=True).round_trip(0.8)[1]) is float
 
 
 def test_a_decimal_is_sent_with_no_exponent() -> None:
@@ -77,6 +93,17 @@ def test_a_quote_excuses_only_its_own_place(kind: Any, letter: Any, fits: bool) 
     parameters = Members("mail", {"letter": kind}, "{}")
     assert (parameters.misfit(encode({"letter": letter}), "") is None) == fits
     assert (parameters.dump({"letter": letter})[1] is None) == fits
+
+
+def test_a_quote_excuses_what_follows_from_its_own_error() -> None:
+    class Parcel(pydantic.BaseModel):
+        number: int
+        label: str = pydantic.Field(default_factory=lambda given: str(given["number"]))
+
+    depot = Annotated[str, pydantic.AfterValidator(lambda tracking: tracking.split("-")[1])]
+    parameters = Members("mail", {"parcel": Parcel, "depot": depot}, "{}")
+    assert parameters.misfit(encode({"parcel": {"number": QUOTE}, "depot": QUOTE}), "") is None
+    assert parameters.misfit(encode({"parcel": {"number": "x"}}), "") and parameters.misfit('{"depot":"x"}', "")
 
 
 def test_a_held_result_keeps_what_can_be_quoted() -> None:

@@ -74,6 +74,8 @@ def _wants_float(schemas: Schemas) -> bool:
 
 def _as_typed(number: float | Decimal, schemas: Schemas) -> Any:
     if not isinstance(number, float):
+        if any("decimal" in schema for schema in schemas):
+            return Decimal(number)  # a union with a float takes only the very class for its `Decimal`
         return float_if_exact(number) if _wants_float(schemas) else number
     return number if _is_exact(schemas) or _wants_float(schemas) else exact.Decimal(repr(number))
 

@@ -12,7 +12,6 @@ from typing import Any
 
 import pydantic
 
-from .exact import DECIMALS
 from .json import EXACT_SCALARS
 from .parts import has_fields, parts
 
@@ -84,7 +83,7 @@ def has_long_number(text: str) -> bool:
 
 def rounded_number(document: Any, loaded: Any) -> int | Decimal | None:
     """Returns a number in some JSON of which its type has made a float with other digits."""
-    numbers = [part for _, part in parts(document) if type(part) in (int, float, *DECIMALS)]
+    numbers = [part for _, part in parts(document) if type(part) in (int, float, Decimal)]
     floats = Counter(part for _, part in parts(loaded) if isinstance(part, float))
     floats.subtract(number for number in numbers if isinstance(number, float))
     for number in numbers:
@@ -151,7 +150,7 @@ def _is_same(given: Any, back: Any, plain: Callable[[Any], Any]) -> bool:
         return True
     if type(given) not in (str, int, float):
         return False
-    if type(back) not in (int, float, *DECIMALS):
+    if type(back) not in (int, float, Decimal):
         return bool(given == plain(back))
     try:
         return Decimal(str(given)) == Decimal(str(back))

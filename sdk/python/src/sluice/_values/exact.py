@@ -10,7 +10,17 @@ from collections.abc import Callable
 from typing import Any
 
 
-class Decimal(decimal.Decimal):
+class _AsItsParent(type):
+    """Libraries look a value's exact class up in a table. SQLAlchemy casts one that it lacks to a column's integer."""
+
+    def __eq__(cls, other: object) -> bool:
+        return other is cls or other is decimal.Decimal
+
+    def __hash__(cls) -> int:
+        return hash(decimal.Decimal)
+
+
+class Decimal(decimal.Decimal, metaclass=_AsItsParent):
     """Has its parent's name, because the names of a value's types are part of a workflow's input."""
 
     __slots__ = ()
@@ -38,6 +48,3 @@ for _name in "eq ne lt le gt ge".split():
     setattr(Decimal, f"__{_name}__", _comparison(getattr(decimal.Decimal, f"__{_name}__")))
 for _name in [*(f"__{operator}__" for operator in _OPERATORS.split()), *_METHODS.split()]:
     setattr(Decimal, _name, _arithmetic(getattr(decimal.Decimal, _name)))
-
-DECIMALS = (decimal.Decimal, Decimal)
-"""For a test of a value's exact type."""

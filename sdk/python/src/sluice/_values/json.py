@@ -26,7 +26,7 @@ from .untyped import Field
 Omit = Callable[[pydantic.BaseModel, str], bool]
 """Says whether a model's field that is not set is left out of its JSON, so that it is loaded as not set."""
 
-_PLAIN_SCALARS = (type(None), str, int, float, bool, *exact.DECIMALS)
+_PLAIN_SCALARS = (type(None), str, int, float, bool, Decimal)
 EXACT_SCALARS = frozenset({str, int, bool})
 """Most parts of a large value have one of these types, and need none of the checks."""
 _FLOAT_MARK = "e0"

@@ -22,7 +22,10 @@ def is_excused(error: BaseException, document: Any) -> bool:
     if not quoted:
         return False
     if isinstance(error, pydantic.ValidationError):
-        return _all_excused([(each["loc"], each) for each in error.errors()], document)
+        causes = [each for each in error.errors() if each["type"] != "default_factory_not_called"]
+        return _all_excused([(each["loc"], each) for each in causes], document)
+    if _is_quote(document):  # which has no other place
+        return True
     # A validator's `info.data` lacks a field that has failed.
     return PLACEHOLDER in str(error) or (isinstance(error, KeyError) and any(error.args == name for name in quoted))
 
