@@ -13,3 +13,5 @@
 **Cost.** A tool that only looks something up must return its bad news, or raise `Refused`, since Sluice cannot tell that it changes nothing.
 
 **Tests.** `test_the_agents_sdks_own_tool_counts_too`, and the slow story `slow/clients/agent_commits_half.py`.
+
+**The attempt to break it.** A tester tried twelve of the Agents SDK's own tools: with a timeout, a cancellation, a handler of errors, bad arguments, a retry, and in a nested agent. Each failure kept the debit from committing, and each sound run committed.

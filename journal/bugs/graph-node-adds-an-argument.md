@@ -11,3 +11,5 @@
 **Cost.** Code that makes a call of its own just while a model waits for the same tool now aborts when the model's call is made too.
 
 **Tests.** `test_a_node_that_runs_calls_by_their_arguments_makes_each_once`, `test_a_bare_finish_does_not_commit_a_loop_whose_node_runs_its_calls`, and the slow story `slow/clients/graph_node_adds_an_argument.py`.
+
+**The attempt to break it.** It found [three wrong commits](graph-call-is-taken-for-another.md). A node that stamps each call makes a model's repeat a new call, with or without an id, as the contract says of any argument that differs.

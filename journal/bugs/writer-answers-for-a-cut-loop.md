@@ -11,3 +11,5 @@
 **Cost.** A node that invokes a subgraph once for each turn, in a loop of its own, must pass the answer to `finish`.
 
 **Tests.** `test_another_graphs_node_of_the_same_name_does_not_answer_for_a_loop`, and the slow story `slow/clients/writer_answers_for_a_cut_loop.py`.
+
+**The attempt to break it.** A tester cut loops off whose model, tools or both were subgraphs. With both, [half committed](graph-call-is-taken-for-another.md), for another cause.

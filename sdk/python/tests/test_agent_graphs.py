@@ -1,6 +1,7 @@
 """A graph of one's own has finished only if it says so. See test_agents.py for scripts."""
 
 import contextlib
+import itertools
 import json
 
 import pytest
@@ -14,7 +15,7 @@ from langchain_core.tools import ToolException, tool
 from langchain_openai import ChatOpenAI
 from langgraph.graph import END, START, MessagesState, StateGraph
 from langgraph.prebuilt import ToolNode, create_react_agent
-from langgraph.types import Command
+from langgraph.types import Command, RetryPolicy
 from pydantic import BaseModel
 from test_agent_contract import Provider
 from test_agent_functions import add, app, count_of, paused, submit  # noqa: F401
@@ -295,6 +296,53 @@ def test_a_node_that_runs_calls_by_their_arguments_makes_each_once(app, add, cha
 def test_a_bare_finish_does_not_commit_a_loop_whose_node_runs_its_calls(app, add, change):
     with pytest.raises(sluice.SluiceError, match="has called add, and has not answered"):
         play(app, sequence(asking(ADD), by_hand(add, CHANGES[change]), lambda _: middleware.finish()))
+    assert count_of(app, add) == 0
+
+
+def test_a_loop_is_known_though_its_model_and_its_calls_are_in_two_subgraphs(app, add):
+    calls = sequence(by_hand(add, CHANGES["with one more"]))
+    with pytest.raises(sluice.SluiceError, match="has called add, and has not answered"):
+        play(app, sequence(sequence(asking(ADD)), calls, lambda _: middleware.finish()))
+    assert count_of(app, add) == 0
+
+
+def test_a_retried_node_that_stamps_its_arguments_changes_nothing_twice(app, add):
+    @app.transactional
+    def deposit(tx, amount: int, stamp: int = 0) -> int:
+        """Adds to the count."""
+        return add(tx, amount)
+
+    tries = itertools.count()
+    stamping = by_hand(deposit, lambda asked: {**asked, "stamp": next(tries)})
+    failures = [ConnectionError()]
+
+    def flaky(state):
+        update = stamping(state)
+        if failures:
+            raise failures.pop()
+        return update
+
+    graph = StateGraph(MessagesState).add_node("model", asking([("deposit", {"amount": 1})], "Done."))
+    graph.add_node("tools", flaky, retry_policy=RetryPolicy(initial_interval=0, jitter=False))
+    with pytest.raises(sluice.AbortedError, match="run again after it had changed"):
+        play(app, looping(graph).compile())
+    assert count_of(app, add) == 0
+
+
+@pytest.mark.parametrize("change", CHANGES)
+def test_a_fee_between_a_models_calls_is_never_left_out(app, add, change):
+    (made,) = tools(add)
+
+    def with_fees(state):
+        for call in state["messages"][-1].tool_calls:
+            told = made.invoke(CHANGES[change](call["args"]))
+            made.invoke({"amount": 10})
+            yield ToolMessage(told, tool_call_id=call["id"])
+
+    graph = StateGraph(MessagesState).add_node("model", asking(ADD + ADD_MORE, "Done."))
+    graph.add_node("tools", lambda state: {"messages": list(with_fees(state))})
+    with pytest.raises(sluice.AbortedError, match="model's calls first"):
+        play(app, looping(graph).compile())
     assert count_of(app, add) == 0
 
 
