@@ -13,3 +13,5 @@
 **Tests.** `TestOnlyItsOwnAccountConfiguresAGatewayWithNoTokens`, `TestAnotherAccountCannotJoinAsAGateway`, `TestAGatewayTakesNothingFromAnotherAccountsReplica`, and those of `internal/transport/account`.
 
 **Cost.** One lookup for each connection to a replica. Nodes under different accounts need certificates.
+
+**The attempt to break it.** A tester ran `sluice dev` and three replicas under an unprivileged account, on IPv4, IPv6 and `localhost`, and then with certificates, tokens and `--insecure`. Another account could not configure, found, join, add a home or take a backup, unless a flag or a credential let it. The owner could back up and restore. One refusal [gave dangerous advice](roots-backup-advises-a-recovery.md).

@@ -53,6 +53,15 @@ func TestAnotherAccountCannotJoinAsAGateway(t *testing.T) {
 	}
 }
 
+func TestABackupTakesNothingFromAnotherAccountsReplica(t *testing.T) {
+	for _, role := range []Role{Members, Backup} {
+		address, _ := answerOnce(t, net.ListenConfig{Control: accounttest.GiveAway(t)})
+		if _, _, err := Dial(t.Context(), address, nil, Greeting{Role: role}); err == nil || !strings.Contains(err.Error(), oneAccount) {
+			t.Errorf("the caller for %s says %v", role, err)
+		}
+	}
+}
+
 func TestAGatewayTakesNothingFromAnotherAccountsReplica(t *testing.T) {
 	address, _ := answerOnce(t, net.ListenConfig{Control: accounttest.GiveAway(t)})
 	if _, _, err := Dial(t.Context(), address, nil, gatewaysGreeting); err == nil || !strings.Contains(err.Error(), "another account") {

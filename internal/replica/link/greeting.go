@@ -72,7 +72,8 @@ func Dial(ctx context.Context, addr string, secure *tls.Config, g Greeting) (*Co
 	if err != nil {
 		return nil, core.Status{}, err
 	}
-	if isNode := g.From != 0; isNode && secure == nil { // an operator's command may be root's, and obeys no replica
+	// A node obeys its replica, and a backup keeps what it is sent. An operator's other commands may be root's.
+	if isNode := g.From != 0; secure == nil && (isNode || g.Role == Members || g.Role == Backup) {
 		if err := account.CheckListener(tcp.RemoteAddr()); err != nil {
 			_ = tcp.Close()
 			return nil, core.Status{}, fmt.Errorf("replica at %s: %w. %s", addr, err, oneAccount)
