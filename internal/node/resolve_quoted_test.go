@@ -30,6 +30,7 @@ func TestDoneNeedsWhatALaterEffectQuotes(t *testing.T) {
 	}
 	done("").fails(http.StatusBadRequest, "INVALID", "quotes the member label")
 	done(",'result':{'lable':'L1'}").fails(http.StatusBadRequest, "INVALID", "quotes the member label")
+	done(",'result':{'label':null}").fails(http.StatusBadRequest, "INVALID", "quotes the member label")
 	done(",'result':{'label':'L1'}").has("code", "")
 	c.delivered("mail L1")
 }

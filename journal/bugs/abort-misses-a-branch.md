@@ -14,3 +14,5 @@ To stop only the attempts that had begun would leave the id free. But the log ca
 **Tests.** "abort bars an id that is run directly" and "abort comes too late for a branch that the log did not list" in `TestCommands`, and the slow story `slow/operator/abort_misses_a_branch.py`.
 
 **Cost.** An aborted id cannot run again for `outcome_memory`, as was already so for a submitted one. Its worker may hear `DENIED` where it heard `REQUESTED`.
+
+**The attempt to break it.** A tester aborted direct runs with one and two branches, with an undo still out, during a deciding call, after a commit, and twice. Nothing committed after a reported success, and each commit was reported.

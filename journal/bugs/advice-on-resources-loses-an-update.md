@@ -23,3 +23,5 @@ The key is part of the later tool's terms, so no statement is admitted beside ef
 **Tests.** `TestAStatementInTheLaneWaitsForAnOwedStatementOnItsResource`, those in `catalog/laneorder_test.go`, and the slow story `slow/shop/advice_on_resources_loses_an_update.py`.
 
 **Cost.** None for a file that was accepted before. The later statement waits for as long as the earlier effect is owed, or parked. A run that makes the two calls in the wrong order is refused.
+
+**The attempt to break it.** A tester ran 24 orders at once behind a slow mail server. Later workflows read, or changed the tracking id by a statement, a submission or both tools. The last change stood in each, and the wrong order within a run was refused.

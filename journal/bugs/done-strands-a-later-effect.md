@@ -11,3 +11,5 @@
 **Test.** `TestDoneNeedsWhatALaterEffectQuotes`.
 
 **Cost.** One more question to the leader for each `done`. What an undo quotes is not checked, since the undo may never be needed.
+
+**The attempt to break it.** A tester gave `{"tracking": null}`. That was taken, and the mail was parked as before. A null is now refused too, in the same test.

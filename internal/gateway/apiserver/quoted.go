@@ -26,11 +26,11 @@ func (a admin) checkQuoted(ctx context.Context, r *api.ResolveRequest) error {
 			continue
 		}
 		for _, path := range payload.ReferencedPaths {
-			part, isThere := "its result", r.ResultJson != ""
+			part, value := "its result", gjson.Parse(r.ResultJson)
 			if path != "" {
-				part, isThere = "the member "+path+" of its result", gjson.Get(r.ResultJson, path).Exists()
+				part, value = "the member "+path+" of its result", value.Get(path)
 			}
-			if !isThere {
+			if value.Type == gjson.Null { // or missing. No placeholder is filled with either
 				return api.Errorf(api.Error_INVALID, "effect %d stays parked, since a later effect of workflow %q quotes %s. "+
 					"Ask %s what it made, and give that as the result", r.Effect, e.Workflow, part, e.Service)
 			}
