@@ -24,7 +24,7 @@ import (
 )
 
 // paths lists, by their levels, the releases by way of which a cluster may come to this one.
-var paths = [][]int{{2, 3, 5, 6}, {3, 5, 6}, {4, 5, 6}, {6}}
+var paths = [][]int{{2, 3, 5, 6}, {2, 3, 4, 5, 6}, {3, 5, 6}, {4, 5, 6}, {5, 6}, {6}}
 
 // A cluster is founded by one release. That and some later ones store work and are killed, and this one must find it all.
 func TestWhatEarlierReleasesStoredOpensWhole(t *testing.T) {
