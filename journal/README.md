@@ -200,7 +200,7 @@ Entries keep the words of their time. [words](words.md) translates them. The dev
 | [reproductions](reproductions.md), [flaky-tests](flaky-tests.md) | each reproduction and its port; the tests that failed now and then |
 | [one-outside-checker](one-outside-checker.md) | where each probe of the first audit went |
 | [ci](ci.md) | stages side by side on their own cores, fixed seeds, and tests on the simulated clock |
-| [changed-tests](changed-tests.md) | a second reading of each test that was changed, and the five that were made strict again |
+| [changed-tests](changed-tests.md) | a second reading of each test that was changed, and those that were made strict again |
 | [recovery-figure](recovery-figure.md) | Why the report gave 0.3 ms for an election, and the rule that no stall can hide in. |
 | [lab-on-real-parts](lab-on-real-parts.md) | checking a lane that nets changes; reading a promoted standby; proxies whose millisecond was 2.3 |
 | [lab-at-scale](lab-at-scale.md) | stubs, workers and a checker for 30,000 workflows a second |

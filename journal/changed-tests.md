@@ -771,3 +771,50 @@ The verdicts are a second reader's. Only the third was run.
 | `TestNoReplayRepeatsAWriteWhoseRecordWasDropped` | As strict. Only its message has changed, so its one failure is still unexplained |
 | `reload_test.go` | As strict for the default. Its SQL is empty if the tables exist, so the test shows that nothing moves. **Weaker for `--own-schema`,** whose expected failure was dropped although [two of its three cases could be prevented](bugs/reload-without-own-schema.md#a-second-readers-verdict). Those two are back. `TestAnAdministratorMakesTheTablesInPlace` has no second role, and so does not test the grant |
 | `TestPythonALostSessionCallIsNotUndone` | Stricter. It wants the same 500 points, and also one undo made and the other parked with its cause. Neither version tests that a lost, committed call is named |
+
+## The fixes after 0.5.0
+
+A second reader, who wrote none of them, compared each test, script, model and mutant that changed after b9791818 with its earlier form. The product was not broken on purpose for these.
+
+### Those that had become laxer
+
+| test | what it missed | now |
+| --- | --- | --- |
+| `TestALine`, in 875ae92f | It was wrong to demand a follower within a real time. But all its cases became patient, so none made a follower give way at the shipped limits, and nothing pinned the hand-over's cap | `TestAFollowerGivesWay` has a locked row and a COMMIT that is held up. It failed none of 102 crowded and frozen runs |
+| `TestPurchasesFromBeforeLevel6CountAgainstEveryKey` | It was deleted with level 5, although its rule had moved to level 6. It was the only test of those purchases after `upgrade finish` | It is back, one level up |
+| `TestWhatEarlierReleasesStoredOpensWhole` | It no longer had a cluster that 0.4.0 had founded, or one that went through every release | Both paths are back, by way of 0.5.0 |
+| `deploy_empties_a_charges_result.py` | Its TypeScript worker gained `returns`. That declaration is true, but the old worker still fails. Its case had a laxer verdict, and no target played it | That case has the old verdict, as [an open bug](bugs/untyped-result-strands-a-refund.md) |
+
+### The order that a failover seemed to lose
+
+`TestNoFailoverGivesAnIDOutAgain` was run 16 times without its wait for the gateways to leave the old primary, in the case where the standby has the draw.
+
+| runs | what happened |
+| --- | --- |
+| 7 | both orders committed on the promoted server |
+| 1 | CI's failure: both were confirmed by the old primary, and the promoted server had neither. Sluice named both, and the lost draw. After `setval` and `replay --inexact`, the promoted server had both under their ids |
+| 8 | the move came in between. Both workflows were parked, and a commit was left unanswered, since nobody replayed |
+
+So **the old test was wrong**, and no loss went unnamed. Its service says `accept_lost_commits`, and its old primary stays writable.
+
+### Those that are as strict
+
+| test | verdict |
+| --- | --- |
+| The other users of `Fold` and `runFolded` | None is about a slow statement. A batch that leads keeps its shipped limit for locks, `behindAFullPooler` keeps that for connecting, and `runAll` and the cuts at every message keep all of them |
+| The other tests that went with level 5 | Their rules went too: reads that go by their text, unpromised quotes, heirs by url, pins on unwatched rows, and a successor's single watch. Those that moved up a level have the same checks |
+| `TestEarlyWrites`, `TestLateWritesMayGoFirst`, `prepared.pml` | They demanded the answer `GONE`, which the driver no longer gives. Their successors demand all or nothing, once, with the reads checked. Each removed mutant has a successor |
+| `TestDoneRollsBackNoPreparedWrite`, and a promise that locks its own parent | The first still has `done` refused while a write is prepared. The second demands a commit, with the same final counts |
+| `trueMismatch`, `sqlReads`, `test_a_read_cannot_write`, and a read during a restore | They demanded that a mistake be heard as a refusal. Each now demands one exact kind. `CallError` is not a base of `RefusedError` |
+| A step whose type gains a field, a quote's shortcut, a late check beside another database's write, and a restore under another name | Each demanded a bug, and now forbids it. The cases that were right remain |
+| Three late credits, and a mail that quotes a column | Only their set-ups changed. The old ones are now refused or made early, which new tests demand |
+| The tests of `sluice abort` | The command's rows are as exact, with one more. Two tests send the old command's request themselves, and check what they did |
+| `TestTextsInARowAreThoseThatBlobsWouldHave` | Its oracle still keeps each step in a blob, and the input is compared with what was submitted |
+| `done_rolls_back_early_writes.py`, `stopped_replay_has_made_half.py`, and the two stories that start at 0.4.0 | The operator follows the new advice, and the verdicts on the books are unchanged. One check of a rule of level 5 is gone |
+| `new_home_does_not_mend_short_disks.py` | Its bug was the advice, so it fails again if the refusal gives that. A new home still does not mend short disks |
+| `late_rollback_ends_remade_read_locks.py` | The request that it delayed no longer exists. It now also accepts an order that is parked with nothing made, which a release allows. A program that misses a committed take still fails it |
+
+### What is still missing
+
+- The simulator's database still answers `GONE`, as 0.5.0's driver does. So no seed plays the lane that makes a lost promise whole. The driver's tests, the node's and the model do.
+- CI no longer plays a slow story while its bug is open, so only `make test-slow-stories` notices that one has been fixed.

@@ -8,6 +8,10 @@ Each bug has a test that is expected to fail while the bug is on this page. To c
 - [dropped-argument-freezes-a-function](bugs/dropped-argument-freezes-a-function.md): an argument that no worker has any more stays listed
 - [rollback-strands-a-refund](bugs/rollback-strands-a-refund.md): after a rollback, refunds wait for the withdrawn release
 
+## Undeclared results
+
+- [untyped-result-strands-a-refund](bugs/untyped-result-strands-a-refund.md): a TypeScript release that renames a member of an undeclared result is admitted
+
 ## Fractions
 
 - [decimal-compares-wrong](bugs/decimal-compares-wrong.md): an untyped fraction compares wrongly in TypeScript

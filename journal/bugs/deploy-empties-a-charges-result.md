@@ -17,7 +17,7 @@ TypeScript has no types at run time, so it takes the option `returns`. Without t
 - To require `returns` in TypeScript. Whether a result is an object shows only after the effect, and every existing function would have been refused.
 - To take a digest of the function's source for its shape. Any change of code would then need a new version, and a helper's change is missed.
 
-**What remains.** A TypeScript release with no `returns` is still admitted. The script's TypeScript worker therefore now declares it, and with `--untyped` it demands that no empty id is refunded or committed.
+**What remains.** A TypeScript release with no `returns` [is still admitted](untyped-result-strands-a-refund.md). The script's TypeScript worker therefore now declares it.
 
 **Test.** `TestTheShapeOfAResultIsAsFixedAsAContract` in `internal/catalog`, `TestAnUndoIsNotGivenAZeroForAMemberThatItsResultLacks` in `client`, `test_a_release_cannot_rename_a_member_of_a_reversible_result` in `sdk/python/tests/test_releases.py`, and `sdk/typescript/test/releases.test.ts`. The slow story is `slow/clients/deploy_empties_a_charges_result.py`.
 

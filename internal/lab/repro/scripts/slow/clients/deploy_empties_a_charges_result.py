@@ -5,7 +5,7 @@ refused while the old function is owed calls. It is admitted. One order is cance
 Go and TypeScript refund no charge and report success, so nothing is parked. Python parks the refund.
 The other order is answered, and keeps its charge. Go and TypeScript commit it with an empty charge id.
 --control deploys a release that keeps the name.
-With --untyped TypeScript declares no result, so its release is admitted. It must then refund and commit no empty id.
+With --untyped TypeScript declares no result: see untyped_result_strands_a_refund.py.
 """
 
 import json
@@ -128,7 +128,7 @@ def trial():
     print("refunds were asked for", refunds)
     print(_rig.cli(gateway, "parked"))
     if UNTYPED:
-        return [], [id for id in [*refunds, *results.values()] if not id.startswith(("ch_", "(no commit)"))]
+        assert all(id.startswith(("ch_", "(no commit)")) for id in [*refunds, *results.values()]), "an id is empty"
     return ([], {language: f"ch_{language}_yes" for language in commands}), (
         sorted(id for id in standing if id.endswith("no")),
         results,
