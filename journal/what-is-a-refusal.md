@@ -22,5 +22,5 @@ The driver also asked "is it the workflow's fault?" in about twenty places where
 
 ## What it costs
 
-Some faults of the data are not on the list, since their codes are also a broken statement's: bad syntax in a `tsquery`, or an error from PL/Python. Those are parked, where they used to fail.
-A reversible or irreversible statement with a mistake is retried for as long as in an outage. Its error is no longer stored under its key, so it succeeds once the mistake is mended.
+Some faults of the data are not on the list, since nothing tells them from a broken statement's, such as an error from PL/Python. A submission that meets one is tried until an operator cancels it, where it used to fail. So the list has since [grown](bugs/bad-search-is-tried-for-ever.md).
+A reversible or irreversible statement with a mistake is retried for as long as in an outage. Its error is no longer stored under its key, so it succeeds once the mistake is mended. Meanwhile [a reversible one holds up others](bugs/broken-statement-takes-every-slot.md).

@@ -12,3 +12,6 @@ durable.md says that a workflow fails only if somebody says no.
 **Test.** `TestOnlyTheDatasOwnFaultIsARefusal` makes each error in the lane, in a statement and in a read. The slow story `slow/shop/missing_grant_fails_orders_for_good.py`.
 
 **Cost.** A mistaken statement outside the lane is retried as in an outage, so its author hears of it later. `sluice tools check` still names most at once.
+
+**The attempt to break it,** by a model that had not written it. 300 orders that met a missing table stopped no lane. It found [bad-search-is-tried-for-ever](bad-search-is-tried-for-ever.md) and [broken-statement-takes-every-slot](broken-statement-takes-every-slot.md).
+A commit that meets a missing grant leaves no obstacle, so its order is slowed only by the growing pause. One that had first charged a card was charged and refunded 14 times in 30 s, and committed once the grant was back.

@@ -43,6 +43,25 @@ var dataFaults = []faultRule{
 	{programLimitExceeded, "index_form_tuple", true},
 	{programLimitExceeded, "index_form_tuple_context", true},
 	{programLimitExceeded, "_bt_check_third_page", true},
+	{programLimitExceeded, "GinFormTuple", true},
+	{programLimitExceeded, "spgdoinsert", true},
+	{programLimitExceeded, "brin_doupdate", true},
+
+	// A text or a word is too long for a search.
+	{programLimitExceeded, "make_tsvector", true},
+	{programLimitExceeded, "tsvectorin", true},
+	{programLimitExceeded, "pushValue", true},
+
+	// A text is no tsquery, tsvector, jsonpath or ltree. The same code also says that a statement is mistaken.
+	{syntaxError, "makepol", true},
+	{syntaxError, "gettoken_query", true},
+	{syntaxError, "gettoken_query_standard", true},
+	{syntaxError, "gettoken_tsvector", true},
+	{syntaxError, "prssyntaxerror", true},
+	{syntaxError, "jsonpath_yyerror", true},
+	{syntaxError, "flattenJsonPathParseItem", true},
+	{syntaxError, "parse_ltree", true},
+	{syntaxError, "parse_lquery", true},
 }
 
 func isDataFault(failure *pgconn.PgError) bool {

@@ -25,6 +25,7 @@ const (
 	readOnlyTransaction    = "25006"
 	serializationFailure   = "40001"
 	insufficientPrivilege  = "42501"
+	syntaxError            = "42601"
 	datatypeMismatch       = "42804"
 	undefinedFunction      = "42883"
 	undefinedTable         = "42P01"
@@ -160,7 +161,7 @@ func keepsAPromise(failure *pgconn.PgError) bool {
 
 // isHstoreSyntax reports whether a text is no hstore. Before version 16, PostgreSQL calls that an internal error.
 func isHstoreSyntax(failure *pgconn.PgError) bool {
-	return failure.File == "hstore_io.c" && hasPrefix(failure.Code, "XX000", "42601")
+	return failure.File == "hstore_io.c" && hasPrefix(failure.Code, "XX000", syntaxError)
 }
 
 // reason describes an error without any secret.

@@ -20,6 +20,11 @@ func TestOnlyTheDatasOwnFaultIsARefusal(t *testing.T) {
 		"a raised code":         {"SELECT say_no()", true, true},
 		"a policy":              {"INSERT INTO guarded VALUES (-1)", false, true},
 		"a key that is long":    {"INSERT INTO stock SELECT string_agg(md5(i::text), ''), 1 FROM generate_series(1, 200) i", false, true},
+		"a tag that is long":    {"INSERT INTO tagged SELECT ARRAY[string_agg(md5(i::text), '')] FROM generate_series(1, 200) i", false, true},
+		"a word that is long":   {"SELECT repeat(k, 3000)::tsvector FROM stock", true, true},
+		"a bad search":          {"SELECT to_tsquery('simple', k || ' b') FROM stock", true, true},
+		"a bad path":            {"SELECT (k || '.[')::jsonpath FROM stock", true, true},
+		"a bad statement":       {"SELECT query_to_xml('SELEC', true, true, '')", true, false},
 		"a missing grant":       {"SELECT FROM secrets", true, false},
 		"a missing table":       {"SELECT FROM nothing", true, false},
 		"a renamed column":      {"SELECT quantity FROM stock", true, false},
@@ -27,10 +32,11 @@ func TestOnlyTheDatasOwnFaultIsARefusal(t *testing.T) {
 	} {
 		checks[name] = func(l *lab) {
 			l.start(stockSchema+`CREATE TABLE secrets (); CREATE SEQUENCE spent MAXVALUE 2 START 2; SELECT nextval('spent');
+				CREATE TABLE tagged (tags text[]); CREATE INDEX ON tagged USING gin (tags);
 				CREATE TABLE guarded (n int); ALTER TABLE guarded ENABLE ROW LEVEL SECURITY; CREATE POLICY positive ON guarded USING (n > 0);
 				CREATE FUNCTION say_no() RETURNS int LANGUAGE plpgsql AS $$ BEGIN RAISE 'no' USING ERRCODE = '42501'; END $$`,
 				statement("held", "bufferable", test.sql, ""), statement("sent", "irreversible", test.sql, ""), statement("read", "read", test.sql, ""))
-			l.asRole("GRANT ALL ON stock, guarded, spent TO who")
+			l.asRole("GRANT ALL ON stock, guarded, tagged, spent TO who")
 			held := steps{l.call("held", "{}")}
 			if v := l.wantVerdicts(l.settle(l.finish(l.batch(held)), held), "refused")[0]; v.Retryable == test.isRefusal {
 				l.Fatalf("the lane gives %v", v)

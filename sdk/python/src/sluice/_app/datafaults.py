@@ -22,6 +22,21 @@ _RULES: tuple[tuple[str, str, bool], ...] = (
     ("54000", "index_form_tuple", True),
     ("54000", "index_form_tuple_context", True),
     ("54000", "_bt_check_third_page", True),
+    ("54000", "GinFormTuple", True),
+    ("54000", "spgdoinsert", True),
+    ("54000", "brin_doupdate", True),
+    ("54000", "make_tsvector", True),
+    ("54000", "tsvectorin", True),
+    ("54000", "pushValue", True),
+    ("42601", "makepol", True),
+    ("42601", "gettoken_query", True),
+    ("42601", "gettoken_query_standard", True),
+    ("42601", "gettoken_tsvector", True),
+    ("42601", "prssyntaxerror", True),
+    ("42601", "jsonpath_yyerror", True),
+    ("42601", "flattenJsonPathParseItem", True),
+    ("42601", "parse_ltree", True),
+    ("42601", "parse_lquery", True),
 )
 
 
