@@ -40,6 +40,10 @@ Each bug has a test that is expected to fail while the bug is on this page. To c
 - [bulk-update-stalls-the-lane](bugs/bulk-update-stalls-the-lane.md): orders for free rows wait for seconds beside a bulk update
 - [read-row-starves-its-writer](bugs/read-row-starves-its-writer.md): another program waits about 4 s to update a row that all orders read
 
+## Broken statements
+
+- [broken-statement-takes-every-slot](bugs/broken-statement-takes-every-slot.md): one broken reversible statement stops all others in its database
+
 ## Crowded databases
 
 - [full-server-takes-the-lanes-session](bugs/full-server-takes-the-lanes-session.md): a full server takes a quiet lane's last session
@@ -61,3 +65,4 @@ Each bug has a test that is expected to fail while the bug is on this page. To c
 ## Healthy standbys
 
 - [dead-stream-counts-as-a-standby](bugs/dead-stream-counts-as-a-standby.md): a dead stream counts as a standby
+- [dead-standby-stops-snapshots](bugs/dead-standby-stops-snapshots.md): a report waits for a stopped standby that has every commit
