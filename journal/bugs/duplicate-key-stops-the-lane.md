@@ -11,3 +11,5 @@
 **Test.** `TestADuplicateAmongManyNewRowsIsRefusedAtOnce`. The slow story `slow/lane/duplicate_key_stops_the_lane.py`.
 
 **Cost.** None.
+
+**The attempt to break it,** by a model that had not written it. It read the change and found no gap. Its script passes, and it tried no further case.

@@ -12,4 +12,4 @@
 
 **Cost.** None for a batch. Whoever vouches for a prepared transaction makes one more commit.
 
-**The attempt to break it,** by a model that had not written it. 24 callers made single and joint commits, bookings and statements in two databases, each with an asynchronous standby that lagged. Other programs locked their rows, gateways were killed, and 17 failovers each followed a stall of the stream, on PostgreSQL 15 and 18. Of 5,526 confirmed orders none was lost or half made, and none was confirmed during a stall.
+**The attempt to break it,** by a model that had not written it. Up to 24 callers made single and joint commits, bookings and statements in two databases, each with an asynchronous standby that lagged. Other programs locked their rows, gateways were killed, and 29 failovers each followed a stall of the stream, on PostgreSQL 15 and 18. Of 6,499 confirmed orders none was lost or half made, and none that began during a stall was confirmed before its end. 0693ddee lost none either in 17 failovers of that load, so only the story shows this bug.

@@ -12,4 +12,4 @@
 
 **Cost.** With several databases, one more round trip for each new session, and one query a second. While `sluice_progress` is locked against readers, only the sessions that end promises can open, since a restore may be waiting for one. A request no longer looks anything up.
 
-**The attempt to break it,** by a model that had not written it. It read the change, and timed first commits on links of 50 ms each way, also after all sessions had been ended. They took as long as at 0693ddee. It moved no address itself.
+**The attempt to break it,** by a model that had not written it. It read the change, and timed first commits on links of 50 ms each way, also after all sessions had been ended. They took as long as at 0693ddee. Its script passes, and it moved no address in any other way.

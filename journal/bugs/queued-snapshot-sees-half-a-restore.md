@@ -11,3 +11,5 @@
 **Test.** `TestNoSnapshotOpensWhileADumpIsBeingRestored`.
 
 **Cost.** One more query in a round trip that a snapshot already made.
+
+**The attempt to break it,** by a model that had not written it. It read the change and found no gap. Its script passes, and it tried no further case.

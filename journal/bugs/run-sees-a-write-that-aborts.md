@@ -13,4 +13,4 @@ It takes an asynchronous standby in `url`, and a failover. No opt-in.
 
 **Cost.** Nothing unless the url lists a standby. Then reads wait for a standby that is down, once a commit does. [Evidence of a commit](../evidence-of-a-commit.md#what-a-run-may-see) has the times.
 
-**The attempt to break it,** by a model that had not written it. Under [the same load and failovers](locked-row-skips-the-standby.md), SQL reads and snapshots recorded the time at which each row was made, which a second making would change. None of 5,555 rows that they saw was taken back. But a read waits more often than it must: [dead-standby-stops-snapshots](dead-standby-stops-snapshots.md).
+**The attempt to break it,** by a model that had not written it. Under [the same load and failovers](locked-row-skips-the-standby.md), SQL reads and snapshots recorded the time at which each row was made, which a second making would change. None of 6,585 rows that they saw was taken back. 0693ddee showed two such rows in one of three runs. But a read waits more often than it must: [dead-standby-stops-snapshots](dead-standby-stops-snapshots.md).

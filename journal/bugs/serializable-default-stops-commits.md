@@ -11,3 +11,5 @@
 **Test.** `TestAStandbyAnswersUnderASerializableDefault`. The slow story `slow/assumptions/serializable_default_stops_commits.py`.
 
 **Cost.** One round trip for each such connection.
+
+**The attempt to break it,** by a model that had not written it. It read the change and found no gap. Its script passes, and it tried no further case.

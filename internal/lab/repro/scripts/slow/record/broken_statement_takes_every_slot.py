@@ -1,10 +1,10 @@
 """A migration renames the table of one reversible statement, and 20 submitted orders make that. A workflow of another name
 makes a sound reversible statement in the same database, and must commit meanwhile. --control has only 8 such orders."""
 
-import sluice
-
 from _lab import main
 from processes import until
+
+import sluice
 
 SCHEMA = "CREATE TABLE seats (id text); CREATE TABLE docks (id text)"
 CONFIG = """
