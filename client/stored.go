@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
+	"reflect"
 	"slices"
 	"strings"
 )
@@ -21,9 +22,9 @@ func decodeStored(data []byte, into any) error {
 	return checkNoneLacked(data, into)
 }
 
-// checkNoneLacked is given some JSON, and what that has been decoded into. A nil may be left out, as Python leaves out a None.
+// checkNoneLacked is given some JSON, and the pointer that it was decoded into. A nil may be left out, as Python leaves out a None.
 func checkNoneLacked(stored []byte, decoded any) error {
-	known, err := json.Marshal(decoded)
+	known, err := json.Marshal(reflect.ValueOf(decoded).Elem().Interface()) // as it was stored, with no pointer's MarshalJSON
 	if err != nil || bytes.Equal(known, stored) {
 		return nil
 	}

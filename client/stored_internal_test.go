@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 
@@ -23,6 +24,25 @@ func TestAnUndoIsNotGivenAZeroForAMemberThatItsResultLacks(t *testing.T) {
 		if isRefused := errors.As(err, new(refusal)); isRefused == fits || fits && refunded != "ch_1" {
 			t.Errorf("the undo of %s refunded %q: %v", stored, refunded, err)
 		}
+	}
+}
+
+type storedTotal struct{ Cents int }
+
+func (s *storedTotal) MarshalJSON() ([]byte, error) {
+	return fmt.Appendf(nil, `{"Cents":%d,"Dollars":%d}`, s.Cents, s.Cents/100), nil
+}
+
+func TestAResultLacksNothingThatOnlyItsPointerWouldWrite(t *testing.T) {
+	stored, err := encodeAs(storedTotal{500})
+	if err == nil {
+		err = decodeStored(stored, new(storedTotal))
+	}
+	if err != nil {
+		t.Errorf("as a function's result: %v", err)
+	}
+	if _, fits := decodeRecord[storedTotal](stored); !fits {
+		t.Error("a step would run again")
 	}
 }
 

@@ -21,3 +21,6 @@ The gateway takes the answer only if it fits the schema and has the call's place
 **Cost.** A repair asks the worker again about a call that has defaults, and so cannot stay behind its fence. A deciding call that leaves one out costs a round trip to its worker.
 
 **A mistake on the way.** A deciding call still counted as one that waits for nothing, so it was answered on its stream's reader, which then never read the worker's answer. The test's deciding case hung, and showed it.
+
+**The attempt to break it** gave 31 held functions and their deciding twins odd defaults, in Python and TypeScript, with and without quotes, and compared what each got with 0.5.0. It found [default-is-made-of-a-placeholder](default-is-made-of-a-placeholder.md).
+Unset fields, secrets and defaults that are no JSON held. So did workers of 0.5.0 beside new ones, through old, mixed and new gateways, before and after `upgrade finish`.

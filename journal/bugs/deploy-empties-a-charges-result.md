@@ -22,3 +22,7 @@ TypeScript has no types at run time, so it takes the option `returns`. Without t
 **Test.** `TestTheShapeOfAResultIsAsFixedAsAContract` in `internal/catalog`, `TestAnUndoIsNotGivenAZeroForAMemberThatItsResultLacks` in `client`, `test_a_release_cannot_rename_a_member_of_a_reversible_result` in `sdk/python/tests/test_releases.py`, and `sdk/typescript/test/releases.test.ts`. The slow story is `slow/clients/deploy_empties_a_charges_result.py`.
 
 **Cost.** To add a member to a result needs a new version. In TypeScript with no `returns`, a process that has just started fails a try when it reads an optional member that a stored result lacks.
+
+**The attempt to break it** met that cost with no deploy at all. A TypeScript undo with no `returns` destructured an optional member, and its worker was restarted. The refund was still owed after 35 s, with the advice as its reason, where 0.5.0 made it. It stays so until that process has itself returned such a result, or `returns` is given.
+Old and new workers of one function were admitted side by side, in all three languages.
+In Go it found a regression, now fixed. A result is stored by value, and the check for a lacking member marshalled its pointer. So a type whose pointer has a `MarshalJSON` that adds a member failed each call, and its undo was parked. A step's record had the same check. `TestAResultLacksNothingThatOnlyItsPointerWouldWrite` in `client` shows both.

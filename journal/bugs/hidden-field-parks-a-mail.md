@@ -11,3 +11,5 @@
 **Test.** `test_a_held_result_keeps_what_can_be_quoted` in `sdk/python/tests/test_exact_values.py`, and the slow story `slow/clients/hidden_field_parks_a_mail.py`.
 
 **Cost.** None for a result that has JSON.
+
+**An attempt to break it** found the same bug in a function that `decides`, whose result took another path. That now falls back on the same rule. `test_a_quote_finds_its_part_of_a_deciding_result_that_has_a_hidden_field` in `sdk/python/tests/test_releases.py` shows it.

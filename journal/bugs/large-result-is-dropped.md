@@ -15,3 +15,5 @@
 **Test.** `test_a_quote_finds_its_part_of_a_result_that_is_too_large_to_keep` in `sdk/python/tests/test_lost_results.py`, with and without a key, and its twins in `held.test.ts` and in `client`.
 
 **Cost.** A quoted call's ticket repeats its paths.
+
+**The attempt to break it** quoted results of 300 KB from new Python and TypeScript workers, beside a gateway of 0.5.0 and after `upgrade finish`. Every mail went out.

@@ -3,6 +3,7 @@
 import contextlib
 import os
 from concurrent.futures import ThreadPoolExecutor
+from types import SimpleNamespace
 
 import psycopg
 import pytest
@@ -12,7 +13,7 @@ from sqlalchemy.ext.asyncio import async_sessionmaker, create_async_engine
 from sqlalchemy.orm import sessionmaker
 
 import sluice
-from sluice._sessions import calls
+from sluice._sessions import calls, drivers
 from sluice._sessions.standbys import Sender, why_unawaited
 from sluice.sqlalchemy import Database
 
@@ -50,6 +51,13 @@ owed = shop.irreversible(name="owed", never_refuses=True, resources=["seats"])(f
 careless = tool_on("careless", sessionmaker(engine), accept_lost_commits=True)
 repeatable = tool_on("repeatable", sessionmaker(create_engine(URL, isolation_level="REPEATABLE READ")))
 serializable = tool_on("serializable", sessionmaker(create_engine(URL, isolation_level="SERIALIZABLE")))
+
+
+def cancel(db, result, how):
+    db.execute(text("DELETE FROM seats"))
+
+
+cancellable = shop.reversible(name="cancellable", **UNDOABLE | {"undo": cancel})(follow)
 
 
 async def leave(db, result, how):
@@ -289,6 +297,24 @@ def test_a_caught_error_is_refused_only_if_it_has_cost_a_write():
     with pytest.raises(sluice.RefusedError, match="begin_nested"):
         call(change, sell_to("bob", "ann"))
     assert buyers() == ["ann"]
+
+
+def test_pg8000_is_not_taken_for_a_pooler():
+    driver = SimpleNamespace(_backend_key_data=bytes.fromhex("00003039 deadbeef"))  # as the server sends it
+    assert drivers.announced_pid(SimpleNamespace(connection=SimpleNamespace(driver_connection=driver))) == 12345
+
+
+def test_a_call_that_the_last_release_has_stored_is_undone():
+    def sell_and_abort(tx):
+        cancellable(tx, "it")
+        sql("DELETE FROM sluice_functions.calls")
+        sql("""INSERT INTO sluice_functions.calls VALUES ('its key', '{"result": "\\"sold\\""}', 'infinity')""")
+        raise LookupError
+
+    scripts["it"] = sell
+    with pytest.raises(LookupError):
+        app.run(sell_and_abort)
+    until(lambda: sql("TABLE seats") == [])
 
 
 @pytest.mark.parametrize("tool", [change, awaited])

@@ -1,5 +1,7 @@
 """A logged call means what it meant when it was logged, whichever release of its function is given it."""
 
+import dataclasses
+import enum
 import json
 import uuid
 from typing import Annotated
@@ -50,6 +52,70 @@ def test_a_placeholder_keeps_no_other_default_from_being_logged():
     logged = json.loads(app._handlers["pay"](Invocation(complete=True, arguments_json=json.dumps(given))).value_json)
     assert logged["payee"].pop("reference")
     assert logged == {"cents": given["cents"], "payee": given["payee"] | {"country": "US"}, "currency": "USD"}
+
+
+class Booking(pydantic.BaseModel):
+    id: str
+    end: str = pydantic.Field(default_factory=lambda given: given["id"][-2:])
+
+
+@dataclasses.dataclass
+class Label:
+    id: str
+    end: str = ""
+
+    def __post_init__(self):
+        self.end = self.end or self.id[-2:]
+
+
+@pytest.mark.parametrize("kind", [Booking, Label])
+def test_no_default_is_made_of_a_placeholders_text(app, kind):
+    name, runs = unique(), []
+
+    @app.irreversible(name=unique(), **HELD)
+    def book() -> Booking:
+        return Booking(id="bk_45")
+
+    @app.irreversible(name=name, **HELD)
+    def tell(about: kind) -> None:
+        runs.append(about)
+
+    app.run(lambda tx: tx.call(name, {"about": {"id": book(tx).ref("id")}}) and None)
+    until(lambda: runs)
+    assert runs[0].end == "45"
+
+
+def test_a_logged_default_is_what_python_would_give(app):
+    speed, nobody, runs = enum.StrEnum("Speed", ["FAST"]).FAST, "no one at all", []
+    columns = {"name": 1, "cents": 2}
+
+    @app.irreversible(name=unique(), **HELD)
+    def ship(how=speed, to: str = nobody, order: dict[str, int] = columns) -> None:
+        runs.append([how is speed, to is nobody, *order])
+
+    app.run(lambda tx: ship(tx) and None)
+    until(lambda: runs)
+    assert runs == [[True, True, "name", "cents"]]
+
+
+def test_a_quote_finds_its_part_of_a_deciding_result_that_has_a_hidden_field(app):
+    class Ticket(pydantic.BaseModel):
+        id: str
+        token: str = pydantic.Field("", exclude=True)
+
+    mails = []
+
+    @app.irreversible(name=unique(), **DECIDES)
+    def book() -> Ticket:
+        return Ticket(id="T1", token="hush")
+
+    @app.irreversible(name=unique(), **HELD)
+    def mail(text: str) -> None:
+        mails.append(text)
+
+    app.run(lambda tx: mail(tx, book(tx).ref("id")) and None)
+    until(lambda: mails)
+    assert mails == ["T1"]
 
 
 def test_an_undo_runs_no_validator_of_its_calls(app):

@@ -21,6 +21,19 @@ test("each run of a held call gets the same defaults, also beside a placeholder"
   assert.notDeepEqual(runs[0], runs[2]);
 });
 
+for (const [what, cents] of [["takes", z.string()], ["refuses", z.string().refine((text) => text.length < 9)]] as const) {
+  test(`a held call's defaults are those of its final input, if its schema ${what} a placeholder`, async (t) => {
+    const [app, runs] = [makeApp(t), [] as unknown[]];
+    const quote = app.irreversible(unique(), z.object({}), () => ({ cents: "500" }), { ...held, returns: z.object({ cents: z.string() }) });
+    const members = { cents, end: z.string().optional(), note: z.string().refine((text) => text !== "").default(""), currency: z.string().toUpperCase().default("usd") };
+    const schema = z.object(members).transform((input) => ({ ...input, end: input.end ?? input.cents.slice(-2) }));
+    const pay = app.irreversible(unique(), schema, (input) => void runs.push(input), held);
+    await app.run(async (tx) => void (await pay(tx, { cents: (await quote(tx, {})).ref("cents") })));
+    await until(() => runs.length === 1);
+    assert.deepEqual(runs, [schema.parse({ cents: "500" })]);
+  });
+}
+
 test("a release cannot rename a member of a reversible function's declared result", async (t) => {
   const name = unique();
   const release = (member: string) => {

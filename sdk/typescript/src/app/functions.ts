@@ -6,7 +6,7 @@ import { handleOf } from "../handle/handle.js";
 import { valueIn } from "../run/answer.js";
 import type { Tx } from "../run/tx.js";
 import { holesOf, misfitOf, respellings } from "../values/arguments.js";
-import { defaultedMember, hasOptionalMember, withAllDefaults, withDeclaredDefaults, withItsDefaults } from "../values/defaults.js";
+import { defaultedMember, hasOptionalMember, withAllDefaults, withHeldDefaults, withItsDefaults } from "../values/defaults.js";
 import { decode, decodeReturned, encode, snapshot, throughJson, wellFormed } from "../values/json.js";
 import { requireLoadable } from "../values/lapse.js";
 import { guardLostParts, salvage } from "../values/salvage.js";
@@ -148,7 +148,7 @@ export function addFunction(app: Registry, tier: Tier, name: string, schema: Sch
 
   /** Returns the arguments with their defaults, for a caller that does not have the function, such as a model. */
   const complete = async (invocation: pb.Invocation): Promise<string> => {
-    const filled = await withAllDefaults(schema, givenOf(invocation), path).catch(() => (tier === "irreversible" ? withDeclaredDefaults(schema, givenOf(invocation), path) : undefined)); // the call itself will say what is wrong
+    const filled = await (tier === "irreversible" ? withHeldDefaults : withAllDefaults)(schema, givenOf(invocation), path).catch(() => undefined); // the call itself will say what is wrong
     if (filled === undefined || isDeepStrictEqual(filled, givenOf(invocation))) return "null";
     const sent = markedFor(schema, filled);
     return encode(isObject ? sent : { input: sent }, path);

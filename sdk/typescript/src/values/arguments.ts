@@ -17,6 +17,20 @@ export async function misfitOf(schema: Schema<any, unknown>, given: unknown): Pr
   return certain.length > 0 ? describeIssues(certain) : undefined;
 }
 
+/** Puts some plain value in the place of each placeholder that a schema does not take, so that the rest can be parsed. */
+export async function withStandIns(schema: Schema<any, unknown>, given: unknown): Promise<unknown> {
+  let sample = given;
+  for (const standIn of [1, "1", true]) {
+    const { issues = [] } = await validate(schema, snapshot(sample));
+    for (const place of issues.map(placeOf)) if (holdsPlaceholder(at(given, place))) sample = replace(sample, place, standIn);
+  }
+  return sample;
+}
+
+export function holdsPlaceholder(given: unknown): boolean {
+  return given !== undefined && encode(given, "the input").includes("{{sluice:");
+}
+
 /** Lists the paths of the arguments that some resources are named by. */
 export function holesOf(resources: string[] = []): string[][] {
   const matches = resources.flatMap((resource) => [...resource.matchAll(/\{\{|\}\}|\{([\w-]+(?:\.[\w-]+)*)(?:\.\.\.)?\}/g)]);

@@ -1,5 +1,6 @@
 // Writes a schema's defaults into a function's input, which is logged, so that each run of the call, and its undo, get the same ones.
 import { isDeepStrictEqual } from "node:util";
+import { holdsPlaceholder, withStandIns } from "./arguments.js";
 import { formsOf, memberOf } from "./forms.js";
 import { isObject, throughJson } from "./json.js";
 import { jsonSchemaOf, parse, type Schema } from "./schema.js";
@@ -39,8 +40,35 @@ export function hasOptionalMember(schema: any): boolean {
   return "default" in schema || Object.keys(schema.properties ?? {}).length > (schema.required?.length ?? 0) || Object.values(schema).some(hasOptionalMember);
 }
 
-/** Is for an input that cannot be parsed yet, because of its placeholders. */
-export function withDeclaredDefaults(schema: Schema<any, unknown>, given: unknown, path: string): unknown {
+/** Beside a placeholder it takes only the defaults that the JSON Schema lists, since a transform may make others of that text. */
+export async function withHeldDefaults(schema: Schema<any, unknown>, given: unknown, path: string): Promise<unknown> {
+  const listed = await withSoundDefaults(schema, given, path);
+  return holdsPlaceholder(given) ? listed : withAllDefaults(schema, listed, path);
+}
+
+/** Takes each listed default that leaves the parsed value as it is. Zod checks and converts a given value, and not a default. */
+async function withSoundDefaults(schema: Schema<any, unknown>, given: unknown, path: string): Promise<unknown> {
+  const sample = await withStandIns(schema, given);
+  const [value, again] = [await parse(schema, sample), await parse(schema, sample)];
+  const isSound = (input: unknown) => parse(schema, withDefaults(sample, input)).then((made) => isAlike(made, value, again), () => false);
+  const declared = withDeclaredDefaults(schema, given, path);
+  if (await isSound(declared)) return declared;
+  if (!isObject(given) || !isObject(declared)) return given;
+  let kept = given;
+  for (const [name, member] of Object.entries(declared)) {
+    if (await isSound({ ...kept, [name]: member })) kept = { ...kept, [name]: member };
+  }
+  return kept;
+}
+
+/** Compares a parsed value with two others, wherever those agree. Elsewhere a default is made at random. */
+function isAlike(made: any, value: any, again: any): boolean {
+  if (isDeepStrictEqual(value, again)) return isDeepStrictEqual(made, value);
+  if (!isObject(value) && !Array.isArray(value)) return true;
+  return [...Object.keys(made ?? {}), ...Object.keys(value)].every((name) => isAlike(made?.[name], (value as any)[name], again?.[name]));
+}
+
+function withDeclaredDefaults(schema: Schema<any, unknown>, given: unknown, path: string): unknown {
   const listed = JSON.parse(JSON.stringify(jsonSchemaOf(schema, path)));
   return withListedDefaults(given, listed, listed);
 }

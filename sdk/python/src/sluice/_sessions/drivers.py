@@ -36,10 +36,12 @@ def state_of(error: BaseException) -> str:
 
 
 def announced_pid(connection: Connection) -> int | None:
-    """A pooler announces an id of its own. The first name is asyncpg's, and the second is that of either psycopg."""
+    """A pooler announces an id of its own. The names are asyncpg's, pg8000's, and that of either psycopg."""
     driver: Any = connection.connection.driver_connection
     if hasattr(driver, "get_server_pid"):
         return int(driver.get_server_pid())
+    if key := getattr(driver, "_backend_key_data", None):
+        return int.from_bytes(key[:4])
     return getattr(getattr(driver, "info", None), "backend_pid", None)
 
 

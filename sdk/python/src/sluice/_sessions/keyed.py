@@ -42,6 +42,10 @@ _FALL = text(
     """UPDATE sluice_functions.calls SET answer = CAST(answer AS int) - 1
     WHERE key = :key AND answer <> '0' RETURNING key"""
 )
+# The SDK of 0.5.0 has made no second rows. Its answers start with their result, and expire like any other.
+_HAS_UNCOUNTED = text(
+    """SELECT EXISTS (SELECT FROM sluice_functions.calls WHERE starts_with(answer, '{"result"') AND expires > now())"""
+)
 _WRITTEN = text(
     """SELECT name FROM json_array_elements_text(CAST(:tables AS json)) name, LATERAL parse_ident(name) parts
     JOIN pg_class c ON relname = parts[cardinality(parts)] JOIN pg_namespace n ON n.oid = relnamespace
@@ -75,7 +79,8 @@ def note_call(connection: Connection, call: Invocation, result_json: str, lifeti
 
 def require_call(connection: Connection, undo: Invocation) -> None:
     """Precedes an undo, in its transaction. Otherwise one could take back what a restored backup never had."""
-    if not connection.scalar(_FALL, {"key": _name_for_undo(undo, undo.result_json)}):
+    is_counted = connection.scalar(_FALL, {"key": _name_for_undo(undo, undo.result_json)})
+    if not is_counted and not connection.scalar(_HAS_UNCOUNTED):
         raise Refused(
             "the database has no record of the call that this would undo. If a restore or a failover has lost that "
             "call, nothing is left to undo. If it is older than twice its key_lifetime, undo it by hand"
@@ -135,7 +140,7 @@ class KeyedRun:
                 "collection's reads and writes: use a record tool. If this is another database's table of that name, "
                 "give the Database its service"
             )
-        return self._store({"result": result})
+        return self._store({"form": "counted", "result": result})
 
     def _refuse(self, refusal: Refused) -> str:
         try:

@@ -1,9 +1,13 @@
 """What Pydantic's schema of a type says about the classes within it."""
 
+import functools
 from collections.abc import Iterator, Mapping
+from datetime import date
 from typing import Any, NamedTuple
 
 import pydantic
+
+_NOT_FIXED = ("PathType", "TypeAdapter")  # one looks at the disk, and the other may hold any validator
 
 
 class Field(NamedTuple):
@@ -41,6 +45,25 @@ def _heads(alias: Any) -> list[str]:
     if isinstance(alias, str):
         return [alias]
     return [path[0] for path in alias] if isinstance(alias[0], list) else [alias[0]]
+
+
+def is_users_code(node: dict[str, Any]) -> bool:
+    """Reports whether a part of a core schema hands what it loads to a validator, or to a class's own code."""
+    if node.get("post_init") or node.get("custom_init"):
+        return True
+    return node["type"] in ("no-info", "with-info") and not _is_pydantics_own(node["function"])
+
+
+def _is_pydantics_own(function: Any) -> bool:
+    """Pydantic wraps a `Predicate`, a `@validator` and a bound on a union in functions of its own."""
+    held = [cell.cell_contents for cell in getattr(function, "__closure__", None) or ()]
+    if isinstance(function, functools.partial):
+        function, held = function.func, [*function.args, *function.keywords.values()]
+    is_pydantics = (getattr(function, "__module__", None) or "").partition(".")[0] == "pydantic"
+    if not is_pydantics or getattr(function, "__qualname__", "").startswith(_NOT_FIXED):
+        return False
+    checks = [getattr(each, "func", each) for each in held if not isinstance(each, type)]
+    return not any(isinstance(each, date) or (callable(each) and not _is_pydantics_own(each)) for each in checks)
 
 
 def require_sendable(schema: Any, what: str) -> None:

@@ -10,7 +10,7 @@ from typing import Any, NamedTuple
 import pydantic
 import typing_extensions  # Pydantic needs its TypedDict before Python 3.12
 
-from .classes import require_sendable
+from .classes import is_users_code, nodes_of, require_sendable
 from .codec import Codec, DoesNotFit, plain
 from .difference import difference, has_empty_default, is_none, with_defaults
 from .json import decode, decode_stored, encode
@@ -143,6 +143,9 @@ class Signature:
     def load(self, text: str, unset_json: str = "") -> inspect.BoundArguments:
         """Raises a `ValueError` if the JSON does not fit the parameters."""
         bound = inspect.BoundArguments(self._signature, self.parameters.load(text, unset_json))  # type: ignore[arg-type, unused-ignore]
+        for name, value in bound.arguments.items():  # a function may ask whether a logged default `is` its own
+            if type(value) is type(default := self._default_of(name)) is str and value == default:
+                bound.arguments[name] = default
         bound.apply_defaults()
         return bound
 
@@ -181,7 +184,7 @@ class Signature:
     def held_with_defaults(self, sent: Sent) -> Sent:
         """Fills in a held call's defaults, which the release that runs it may not have.
 
-        An argument that its placeholder keeps from loading stays as it is, and the others are still filled in.
+        An argument stays as it is if what it loads as may depend on its placeholder. The others are still filled in.
         """
         if not self._has_defaults:
             return sent
@@ -189,18 +192,39 @@ class Signature:
         if unknown and unknown not in self._without_hints:
             self._without_hints[unknown] = self.retyped(dict.fromkeys(unknown, Any))
         filled = (self._without_hints[unknown] if unknown else self).with_defaults(sent, whole=True)
-        if not unknown or not sent.unset:
-            return filled
-        own = {name: filled.members[name] for name in filled.members.keys() - sent.members.keys()}
-        return Sent(sent.members | own, sent.unset)  # the new list lacks the unset fields of what has not loaded
+        own = {name: member for name, member in filled.members.items() if name not in sent.members}
+        own = {name: member for name, member in own.items() if self._is_its_default(name, member)}
+        if unknown and sent.unset:  # the new list lacks the unset fields of what has not loaded, and the old one theirs
+            own = {name: member for name, member in own.items() if not unset_fields({name: self._default_of(name)})}
+            return Sent(sent.members | own, sent.unset)
+        return Sent({name: filled.members[name] for name in sent.members} | own, filled.unset)
 
     def _is_unknown(self, name: str, member: Any) -> bool:
+        """Otherwise a field whose default is the end of a quoted id would be logged as "id}}"."""
         try:
             if PLACEHOLDER in (text := encode(member, marked=True)):
                 self.parameters.codecs[name].load(text)
+                return name in self._deriving
         except Exception:  # of a validator too
             return True
         return False
+
+    @functools.cached_property
+    def _deriving(self) -> set[str]:
+        """The parameters within which one field may be made of another."""
+        codecs = self.parameters.codecs
+        nodes = ((name, node) for name, codec in codecs.items() for _, node in nodes_of(codec.core_schema))
+        return {name for name, node in nodes if is_users_code(node) or node.get("default_factory_takes_data")}
+
+    def _default_of(self, name: str) -> Any:
+        return self._signature.parameters[name].default
+
+    def _is_its_default(self, name: str, member: Any) -> bool:
+        """To be equal is not enough: an enum with no hint comes back as a string, and a dict in another order."""
+        default, back = self._default_of(name), self.parameters.codecs[name].load(encode(member, marked=True))
+        if isinstance(default, dict):
+            return isinstance(back, dict) and list(default) == list(back)
+        return type(default) in (int, float) or isinstance(back, type(default))
 
     @functools.cached_property
     def _has_defaults(self) -> bool:
