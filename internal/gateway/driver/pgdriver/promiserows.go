@@ -112,7 +112,7 @@ var errUnorderedLock = errors.New("it must lock a whole table for a row that it 
 // The log orders a promise that has found a row absent with the late writes to that table (I46). Beside any other such lock nothing is late. Otherwise:
 //
 //	A locks the table of B's late write, and B that of A's     both calls are accepted, and each write waits for the other's lock
-func (p *preparation) lockInsteadOf(ctx context.Context, t *transaction, a *attempt, keeper sender, unlocked []*usage) error {
+func (p *preparation) lockInsteadOf(ctx context.Context, t *transaction, a *attempt, keeper *pgconn.PgConn, unlocked []*usage) error {
 	if len(unlocked) == 0 {
 		return nil
 	}
@@ -135,12 +135,11 @@ func (p *preparation) lockInsteadOf(ctx context.Context, t *transaction, a *atte
 		if p.rest == driver.LateWrites && (isWritten || !isOrdered) {
 			return errUnorderedLock
 		}
-		send := keeper
+		conn := keeper
 		if isWritten {
-			send, p.holdsReads = t.send, p.holdsReads || p.rest != driver.NothingElse
+			conn, p.holdsReads = t.conn, p.holdsReads || p.rest != driver.NothingElse
 		}
-		if _, err := send(ctx, u.shareLock()); err != nil {
-			p.driver.cancelAutovacuum(whole)
+		if err := p.driver.lockWhole(ctx, conn, t.began, whole, u.shareLock()); err != nil {
 			return err
 		}
 	}
