@@ -72,3 +72,20 @@ A prepared promise makes one more commit and one more look in each database. Whi
 `refusing-carrier.toml` overloaded that host both before and after, with 40,120 and 40,640 commits in its first minute. So what the rules add to its median wait has not been measured.
 
 Six promises that 0.5.0 or a mixed cluster had prepared were kept open through a rolling upgrade, and two were released meanwhile. Each ended once, before or after `upgrade finish`.
+
+## An attempt to break it
+
+Another model drew bookings at random over one and two databases: early and late writes, statements, triggers, SQL reads, absent rows and checks, with a carrier that refused 15%.
+Audits and readers of a trigger's total ran beside them. So did, in three loads, a program that closed customers during their calls, and one that saved `held = 0`.
+
+| load | bookings | result |
+| --- | --- | --- |
+| no fault | 111 | The books agreed with the carrier, no reader saw a half, and nothing stayed prepared or held |
+| a killed gateway, paused ones, two crashes of one database and a failover of the other | 337 | Likewise |
+| `sluice release` and killed gateways and replicas, on PostgreSQL 15 | 231 | Likewise |
+| `sluice release` and pauses, beside the rival | 325 | Likewise. One was rightly parked, with none of its writes made, since its customer was closed after the release |
+| three failovers that lost commits, each with its replay, and one with releases | 498 | Likewise. One commit over both databases was parked in doubt, and given up |
+| a rolling upgrade of three replicas and two gateways from 0.5.0, with ten or more calls kept open | 180 | Likewise. The SQL for the guard waited until the open calls had ended |
+| that with the old guard, and a release after `upgrade finish` | 143 | Likewise |
+
+It found no bug in these rules. It did not try a restored dump, or `done`.

@@ -59,3 +59,14 @@ The last ended 0.5 s after the offers, which is its own call. The costs below ar
 ## What is left
 
 Without a deciding call, an absent row is still only checked at the commit. A foreign table that a caught block has read is neither counted nor locked.
+
+## An attempt to break it
+
+Another model played programs that were sound at 0.5.0 on both releases. Three had become worse:
+
+- A booking [starved beside a table's writers](bugs/absent-get-starves-beside-writers.md). That is fixed.
+- A deciding service that writes the absent row's table [waits for ever](bugs/absent-get-hangs-the-deciding-service.md). That is open.
+- A credit with `min = 0` and no `CHECK` fell from the 20 a second that were offered to under 2. With `max_prepared_transactions = 0` no such booking got through, and the error does not name the `CHECK`. The changelog now has that step, after which they commit.
+
+A rival that closed, blocked or emptied a customer during the call never missed an order, in [the loads](ending-promises.md#an-attempt-to-break-it). The trigger on `held` kept a logical subscriber's copy exact, and `release_promise` frees the right units beside it.
+Policies, documents and autovacuum were not tried.

@@ -27,6 +27,7 @@ Each bug has a test that is expected to fail while the bug is on this page. To c
 ## Bookings that hang
 
 - [deciding-function-waits-for-its-promise](bugs/deciding-function-waits-for-its-promise.md): a deciding function waits for its own promise
+- [absent-get-hangs-the-deciding-service](bugs/absent-get-hangs-the-deciding-service.md): the lock for an absent row stops the deciding service
 
 ## Leftover promises
 
