@@ -76,7 +76,7 @@ Six promises that 0.5.0 or a mixed cluster had prepared were kept open through a
 ## An attempt to break it
 
 Another model drew bookings at random over one and two databases: early and late writes, statements, triggers, SQL reads, absent rows and checks, with a carrier that refused 15%.
-Audits and readers of a trigger's total ran beside them. So did, in three loads, a program that closed customers during their calls, and one that saved `held = 0`.
+Audits and readers of a trigger's total ran beside them. So did, in some loads, a program that closed customers during their calls, and one that saved `held = 0`.
 
 | load | bookings | result |
 | --- | --- | --- |
@@ -85,7 +85,10 @@ Audits and readers of a trigger's total ran beside them. So did, in three loads,
 | `sluice release` and killed gateways and replicas, on PostgreSQL 15 | 231 | Likewise |
 | `sluice release` and pauses, beside the rival | 325 | Likewise. One was rightly parked, with none of its writes made, since its customer was closed after the release |
 | three failovers that lost commits, each with its replay, and one with releases | 498 | Likewise. One commit over both databases was parked in doubt, and given up |
+| migrations, drains and locks on two tables, in two loads | 795 | Likewise. Those that deadlocked with a late write were cancelled within 2 s |
 | a rolling upgrade of three replicas and two gateways from 0.5.0, with ten or more calls kept open | 180 | Likewise. The SQL for the guard waited until the open calls had ended |
 | that with the old guard, and a release after `upgrade finish` | 143 | Likewise |
+
+One earlier load with migrations hung. Its rival held a row while it waited, in a second session, for the migration, which is most likely why: with a time-out there it did not recur.
 
 It found no bug in these rules. It did not try a restored dump, or `done`.

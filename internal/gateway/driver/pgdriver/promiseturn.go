@@ -9,7 +9,7 @@ import (
 
 // A preparation waits only briefly for a table's SHARE lock, since the table's writers queue behind it. So it needs turns, as the lane does (starved.go). Otherwise:
 //
-//	a web app's inserts into a table overlap     no booking that finds a row absent there is ever promised
+//	a web app's inserts into a table overlap     no workflow that finds a row absent there gets its promise
 
 const (
 	showLimitsSQL = `SELECT current_setting('lock_timeout'), current_setting('statement_timeout')`
