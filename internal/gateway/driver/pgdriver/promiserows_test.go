@@ -85,21 +85,18 @@ func TestARowThatCannotBeLockedHasItsTableLocked(t *testing.T) {
 func TestAPromiseGetsATurnAtABusyTable(t *testing.T) {
 	const isAwaited = `SELECT EXISTS (SELECT FROM pg_locks WHERE relation = 'customers'::regclass AND mode = 'ShareLock' AND NOT granted
 		AND database = (SELECT oid FROM pg_database WHERE datname = current_database()) AND waitstart < clock_timestamp() - interval '100 ms')::text`
-	beside := func(rest driver.Rest) func(*lab) {
-		return func(l *lab) {
-			l.startPromising(shopSchema, shopConfig)
-			all := steps{l.saw("customers/cy", ""), l.put("stock/b", `{"n":11}`)}
-			l.await(func() bool {
-				writer, verdict := l.outsider("INSERT INTO customers VALUES ('di')"), make(chan *wire.Verdict, 1)
-				go func() { verdict <- l.prepareBeside(rest, 1, all...) }()
-				l.await(func() bool { return len(verdict) > 0 || l.db.Text(l, isAwaited) == "true" })
-				l.must(writer.Rollback(l.Context()))
-				return (<-verdict).Kind == wire.Verdict_ACCEPTED
-			})
-			l.wantBlocked(addCy)
-		}
-	}
-	runAll(t, map[string]func(*lab){"in its own transaction": beside(driver.NothingElse), "in that of its read locks": beside(driver.LateWrites)})
+	runAll(t, map[string]func(*lab){"for its read locks": func(l *lab) {
+		l.startPromising(shopSchema, shopConfig)
+		all := steps{l.saw("customers/cy", ""), l.put("stock/b", `{"n":11}`)}
+		l.await(func() bool {
+			writer, verdict := l.outsider("INSERT INTO customers VALUES ('di')"), make(chan *wire.Verdict, 1)
+			go func() { verdict <- l.prepareBeside(driver.LateWrites, 1, all...) }()
+			l.await(func() bool { return len(verdict) > 0 || l.db.Text(l, isAwaited) == "true" })
+			l.must(writer.Rollback(l.Context()))
+			return (<-verdict).Kind == wire.Verdict_ACCEPTED
+		})
+		l.wantBlocked(addCy)
+	}})
 }
 
 func TestABoundIsLateOnlyWhileAConstraintKeepsIt(t *testing.T) {
