@@ -13,3 +13,5 @@
 **Cost.** Three more lookups in the catalog for each table in a proof, in the same round trip. A dump with `--no-policies` needs the SQL of `sluice tools sql` afterwards.
 
 **Left.** A dump that was taken before the policy was added does not drop it, so that restore shows only once it reaches Sluice's keys. A user's policy in a schema that sorts after Sluice's is dropped a moment earlier.
+
+**The attempt to break it** found [a gateway that put the policy back](gateway-puts-back-a-dropped-policy.md). Tables that 0.5.0 had made worked with old and new gateways side by side, also for a role that does not own them.

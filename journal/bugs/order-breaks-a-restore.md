@@ -13,3 +13,5 @@
 **Cost.** If no dump will come to a database with no index, its loss is named only once somebody runs the SQL of `sluice tools sql`, as the status says.
 
 **Left.** A gateway still makes the tables for its notes, on a server that has been promoted or has listed standbys.
+
+**The attempt to break it** made the database anew under load, and restored it two seconds later, with `-j4` and with `--single-transaction`. Both succeeded. Promoted servers and urls with several hosts were not tried: by reading, the writing of their marks and roles still makes the tables at once.

@@ -11,3 +11,5 @@
 **Test.** `TestARestoreOfSluiceHidesNoLossOfADatabase`, whose case "another name" used to demand the forgetting.
 
 **Cost.** A staging copy whose database lacks production's commits must replay them, or give the service a new name.
+
+**The attempt to break it** made staging copies under new names, as the manual said. A fresh schema worked, and so did a dump from after the backup. An older dump is known by its id under any name, so what it lacked was parked as lost. The manual now says to take the dump last. `make same-rules SEEDS=1` found no difference in 358 logs.

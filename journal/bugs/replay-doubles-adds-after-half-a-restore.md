@@ -13,3 +13,5 @@
 **Cost.** A query for each replayed write. Schemas that were restored in several runs need the step that the message names.
 
 **Left.** SQL that `--inexact` runs again, and a reload of data alone.
+
+**The attempt to break it** found that [a function can make a whole restore look like half a one](replay-refuses-a-table-that-a-function-needs.md).

@@ -13,3 +13,7 @@
 **Cost.** A role with a schema of its own now needs an administrator once.
 
 **Left.** [Several schemas](one-of-two-schemas-is-restored.md). A service with only statements, or whose collections' tables are made after Sluice's, still uses the first schema.
+
+**The attempt to break it** upgraded clusters of 0.5.0 whose role had a schema of its own, had its collections off the search path, or could create nothing. All went on committing, the printed SQL moved or mended the tables, and a later loss was replayed.
+A first start of the first two kinds now waits for that SQL, which the changelog did not say. Where it changes the search path while gateways run, their old sessions miss the tables, and sound commits are parked as lost. The status now says to stop them first.
+A dump from before the move, restored with `--clean`, leaves two sets of tables. The restored set came first on the path in both tries, so the loss was named. Drop the other before you move them again.

@@ -11,3 +11,5 @@
 **Test.** `TestAnAuditWaitsForARestore`.
 
 **Cost.** Dropped tables are reported a second later.
+
+**The attempt to break it** ran seven restores under about 680 submissions, on PostgreSQL 15 and on 18: with `--clean` or into a new database, and with `-j4` or `--single-transaction`. Each restore succeeded, and after the replays every submission had committed, with the right rows.

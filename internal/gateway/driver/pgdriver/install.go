@@ -88,7 +88,7 @@ func (s ownSchema) check() error {
 	case s.installed:
 		return nil
 	case !s.onPath:
-		return misfitf("Sluice's own tables belong in the schema %s, so that its dumps have them, and that is not on the role's search path; %s", s.proper, RunTablesSQL)
+		return misfitf("Sluice's own tables belong in the schema %s, so that its dumps have them, and that is not on the role's search path; stop the gateways, and %s", s.proper, RunTablesSQL)
 	case !s.mayCreate:
 		return misfitf("Sluice's own tables do not exist, and the role may not create them; grant it CREATE on the schema %s, or %s", s.proper, RunTablesSQL)
 	}

@@ -106,8 +106,8 @@ func TestAReplayWritesToNoTableThatItsRestoreHasLeft(t *testing.T) {
 		l.wantVerdicts(verdicts, want)
 		return verdicts[0]
 	}
-	loseOne := func(l *lab, options ...string) {
-		l.start(stockSchema, stockConfig)
+	loseOne := func(l *lab, more string, options ...string) {
+		l.start(stockSchema+";"+more, stockConfig)
 		l.take()
 		dump := l.db.DumpSQL(l, append(options, "--clean")...)
 		l.take()
@@ -115,14 +115,29 @@ func TestAReplayWritesToNoTableThatItsRestoreHasLeft(t *testing.T) {
 		l.after--
 		l.open()
 	}
-	runAll(t, map[string]func(*lab){
-		"and to all others": func(l *lab) {
-			loseOne(l)
+	replaced := func(more string) func(*lab) {
+		return func(l *lab) {
+			loseOne(l, more)
 			replay(l, "accepted")
 			l.want("SELECT n FROM stock WHERE k = 'a'", "98")
+		}
+	}
+	const function = "CREATE FUNCTION low() RETURNS SETOF stock LANGUAGE sql AS 'TABLE stock'"
+	runAll(t, map[string]func(*lab){
+		"and to all others":                  replaced(""),
+		"such as one that a function needs":  replaced(function),
+		"or needs through an array of views": replaced("CREATE VIEW shelf AS TABLE stock; CREATE FUNCTION count_of(shelf[]) RETURNS int RETURN 1"),
+		"although a function needs it": func(l *lab) {
+			loseOne(l, function, "--exclude-table=stock")
+			l.wantIn(replay(l, "refused").Reason, "did not replace")
+		},
+		"although its key is new": func(l *lab) {
+			loseOne(l, "", "--exclude-table=stock")
+			l.db.Run(l, "ALTER TABLE stock DROP CONSTRAINT stock_pkey, ADD PRIMARY KEY (k)")
+			l.wantIn(replay(l, "refused").Reason, "did not replace")
 		},
 		"until the operator says so": func(l *lab) {
-			loseOne(l, "--exclude-table=stock")
+			loseOne(l, "", "--exclude-table=stock")
 			l.wantIn(replay(l, "refused").Reason, "did not replace")
 			l.want("SELECT n FROM stock WHERE k = 'a'", "98")
 			l.db.Run(l, "DROP FUNCTION sluice_unexpected")

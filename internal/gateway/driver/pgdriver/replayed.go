@@ -32,8 +32,12 @@ const deleteSpreadsSQL = `SELECT EXISTS (SELECT FROM pg_constraint WHERE confrel
 
 // escapedRestoreSQL is true if a dump has made Sluice's tables, and the table $1 is older than that restore. The order of OIDs tells both.
 // A dump makes functions, then tables, then keys, while schema.sql makes each table with its key.
+// But it makes a table early for a function that needs some relation or its row type. Then only an old key tells.
 const escapedRestoreSQL = `SELECT $1::regclass::oid < function AND function < calls AND calls < progress
 		AND progress < (SELECT oid FROM pg_constraint WHERE conrelid = calls AND contype = 'p')
+		AND (EXISTS (SELECT FROM pg_index WHERE indrelid = $1::regclass AND indexrelid < function)
+			OR NOT EXISTS (SELECT FROM pg_depend JOIN pg_type t ON refobjid IN (t.oid, typarray, typrelid)
+				WHERE classid = 'pg_proc'::regclass AND objid > $1::regclass::oid AND objid < function AND typrelid >= $1::regclass::oid))
 	FROM (SELECT to_regproc('sluice_unexpected')::oid, to_regclass('sluice_calls')::oid, to_regclass('sluice_progress')::oid) own (function, calls, progress)`
 
 // noteOverwritten has an accepted verdict keep what a record held before the intent overwrote it unread.

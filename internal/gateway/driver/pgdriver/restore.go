@@ -37,7 +37,8 @@ const (
 	// lacksSignsSQL is true of the table c if an earlier release has made it.
 	lacksSignsSQL = `(NOT EXISTS (SELECT FROM pg_constraint WHERE conrelid = c.oid AND conname = 'sluice_restore')
 		OR relname = 'sluice_progress' AND NOT (` + hasPolicySQL + ` AND ` + expectsPolicySQL + `))`
-	mayAddSignsSQL = `SELECT bool_and(pg_has_role(relowner, 'USAGE')) AND bool_or(` + lacksSignsSQL + `) ` + ownTablesSQL
+	// mayAddSignsSQL looks for a restore itself, since one that has begun after the proof's own look has dropped the policy.
+	mayAddSignsSQL = `SELECT bool_and(pg_has_role(relowner, 'USAGE')) AND bool_or(` + lacksSignsSQL + `) AND (` + restoredSQL + `) ` + ownTablesSQL
 	// leftOutSQL is true if a table of Sluice's is missing although some table has an index, which a restore drops first and makes last.
 	// An extension's table has its indexes from the start.
 	leftOutSQL = `SELECT count(*) < 2 AND EXISTS (SELECT FROM pg_index JOIN pg_class i ON i.oid = indexrelid
