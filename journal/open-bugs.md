@@ -3,6 +3,18 @@
 Each cause has a line among [the README's known issues](../README.md#known-issues), which also link to a few single bugs. The worst come first.
 Each bug has a test that is expected to fail while the bug is on this page. To close a bug, delete its line here. With a cause's last bug, delete its heading and its line in the README.
 
+## Validators
+
+- [validator-runs-again](bugs/validator-runs-again.md): a validator changes a committed call, or parks a repeated one
+
+## Stopped replays
+
+- [stopped-replay-lists-made-writes](bugs/stopped-replay-lists-made-writes.md): a stopped replay lists a charge that it has already made
+
+## Foreign tables
+
+- [caught-foreign-read-is-not-locked](bugs/caught-foreign-read-is-not-locked.md): a booking rests on a foreign table that a caught block has read
+
 ## Added arguments
 
 - [dropped-argument-freezes-a-function](bugs/dropped-argument-freezes-a-function.md): an argument that no worker has any more stays listed
@@ -11,9 +23,12 @@ Each bug has a test that is expected to fail while the bug is on this page. To c
 ## Undeclared results
 
 - [untyped-result-strands-a-refund](bugs/untyped-result-strands-a-refund.md): a TypeScript release that renames a member of an undeclared result is admitted
+- [restart-strands-an-untyped-refund](bugs/restart-strands-an-untyped-refund.md): after a plain restart, a TypeScript undo cannot read an optional member
 
 ## Fractions
 
+- [strict-checkpoint-makes-a-fraction-text](bugs/strict-checkpoint-makes-a-fraction-text.md): a strict LangGraph checkpoint restores a fraction as a `str`
+- [fraction-is-not-in-a-set](bugs/fraction-is-not-in-a-set.md): in Python, a set of floats lacks an untyped fraction that equals its member
 - [decimal-compares-wrong](bugs/decimal-compares-wrong.md): an untyped fraction compares wrongly in TypeScript
 
 ## Old snapshots
@@ -28,6 +43,11 @@ Each bug has a test that is expected to fail while the bug is on this page. To c
 
 - [deciding-function-waits-for-its-promise](bugs/deciding-function-waits-for-its-promise.md): a deciding function waits for its own promise
 - [absent-get-hangs-the-deciding-service](bugs/absent-get-hangs-the-deciding-service.md): the lock for an absent row stops the deciding service
+
+## Endless retries
+
+- [translated-type-error-is-tried-for-ever](bugs/translated-type-error-is-tried-for-ever.md): a session's function that turns a `TypeError` into its own no is run for ever
+- [unlisted-data-fault-is-tried-for-ever](bugs/unlisted-data-fault-is-tried-for-ever.md): a bad value whose error is not on the list is tried for ever
 
 ## Leftover promises
 
@@ -62,6 +82,10 @@ Each bug has a test that is expected to fail while the bug is on this page. To c
 - [large-mails-fill-the-replicas](bugs/large-mails-fill-the-replicas.md): large mails fill every replica's memory
 - [long-workflows-stall-the-log](bugs/long-workflows-stall-the-log.md): handing on long workflows costs every worker its lease
 - [large-workflow-deposes-every-leader](bugs/large-workflow-deposes-every-leader.md): one large workflow deposes every leader
+
+## Large defaults
+
+- [large-default-fails-its-call](bugs/large-default-fails-its-call.md): a default of 300 KB fails every call that leaves it out
 
 ## Healthy standbys
 

@@ -64,6 +64,11 @@ Models that tested e5696c85 saw these, most of them once, and had no time for a 
 
 | where | what is reported |
 | --- | --- |
+| [a default that is not logged](bugs/deploy-changes-a-committed-call.md) | That of an argument which was added beside old workers is the default of whichever release runs the call. In Python, so are those inside an argument that a placeholder keeps from loading |
+| [an absent row, with no deciding call](locking-what-was-read.md) | It is checked at the commit, and not locked |
+| [a Pydantic model with `float` or `Decimal`](bugs/untyped-rate-is-cast-to-an-integer.md) | A program's own model with that union makes a float of an untyped fraction. A function's untyped `Decimal("100")` [comes back as an `int`](bugs/decimal-compares-wrong.md) |
+| [fenced-exit-through-a-helper](bugs/fenced-exit-through-a-helper.md) | On Python's main thread, a helper that is passed its caller's frame still passes for a signal, so a caller can hear a value that aborts |
+| [large-result-is-dropped](bugs/large-result-is-dropped.md) | A result over 4 MiB, or a SQL statement's over `max_answer`, is still dropped whole. So is [a body that is not UTF-8 and states no charset](bugs/latin-1-answer-loses-a-refund.md) |
 | [function-reorders-its-writes](bugs/function-reorders-its-writes.md) | In a function with over 32 writes, a constraint can refuse the commit for want of a put that was left out. It is only a refusal before any effect: the whole workflow aborts, and the same writes commit outside a transactional function |
 | `sluice tools sql`, for a role that may not create tables | It prints the right SQL, but exits with 1, and advises running what it prints |
 | [go-schema-is-not-its-json](bugs/go-schema-is-not-its-json.md) | A call with a nil embedded pointer still fails its schema. It is only a refusal before any effect: the function does not run, and the error names the missing members |

@@ -12,6 +12,7 @@ var racy = []string{
 	"purchase-waits-behind-its-own-writes",
 	"refusal-after-a-credit-collapses",
 	"reports-stall-the-whole-cluster",
+	"stopped-replay-lists-made-writes",
 }
 
 // slow has the scripts outside ../scripts/slow that take over 12 s, may have a race, or need PostgreSQL 18. CI plays none.
