@@ -48,6 +48,7 @@ Each bug has a test that is expected to fail while the bug is on this page. To c
 
 - [translated-type-error-is-tried-for-ever](bugs/translated-type-error-is-tried-for-ever.md): a session's function that turns a `TypeError` into its own no is run for ever
 - [unlisted-data-fault-is-tried-for-ever](bugs/unlisted-data-fault-is-tried-for-ever.md): a bad value whose error is not on the list is tried for ever
+- [missing-grant-charges-again-and-again](bugs/missing-grant-charges-again-and-again.md): while a grant is missing, each try charges and refunds a card
 
 ## Leftover promises
 
