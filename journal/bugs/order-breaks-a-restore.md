@@ -8,9 +8,11 @@
 
 **Fix.** If the database has a floor, a request makes them only once some table has had an index for a second. A first version went by the batch's floor, and the script still failed, since that leaves out the batch's own lane. The lane's count now shows a history too, and each heartbeat tells the driver for the other requests.
 
+That made `TestOldRelayAfterResolve` wait for ever, whose stale copy has one table and no index. So tables also count while no session but Sluice's could be making more. The test is unchanged.
+
 **Test.** `TestAWorkflowMakesNoTablesInADatabaseThatAwaitsADump`.
 
-**Cost.** If no dump will come to a database with no index, its loss is named only once somebody runs the SQL of `sluice tools sql`, as the status says.
+**Cost.** If no dump will come to a database that is empty, or has no index and another program's session, its loss is named only once somebody runs the SQL of `sluice tools sql`, as the status says.
 
 **Left.** A gateway still makes the tables for its notes, on a server that has been promoted or has listed standbys.
 

@@ -39,11 +39,12 @@ const (
 		OR relname = 'sluice_progress' AND NOT (` + hasPolicySQL + ` AND ` + expectsPolicySQL + `))`
 	// mayAddSignsSQL looks for a restore itself, since one that has begun after the proof's own look has dropped the policy.
 	mayAddSignsSQL = `SELECT bool_and(pg_has_role(relowner, 'USAGE')) AND bool_or(` + lacksSignsSQL + `) AND (` + restoredSQL + `) ` + ownTablesSQL
-	// leftOutSQL is true if a table of Sluice's is missing although some table has an index, which a restore drops first and makes last.
-	// An extension's table has its indexes from the start.
-	leftOutSQL = `SELECT count(*) < 2 AND EXISTS (SELECT FROM pg_index JOIN pg_class i ON i.oid = indexrelid
-		WHERE i.oid >= 16384 AND relnamespace <> 'pg_toast'::regnamespace
-		AND NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = (i.tableoid, indrelid, 'e'))) ` + ownTablesSQL
+	// leftOutSQL is true if a table of Sluice's is missing although some table has an index, which a restore drops first and makes last,
+	// or although there are tables, and no session that could be making more. An extension's tables and their indexes are there from the start.
+	leftOutSQL = `SELECT count(*) < 2 AND EXISTS (SELECT FROM pg_class t WHERE t.oid >= 16384 AND relkind IN ('r', 'p', 'm')
+		AND NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = (t.tableoid, t.oid, 'e'))
+		AND (EXISTS (SELECT FROM pg_index WHERE indrelid = t.oid)
+			OR NOT EXISTS (SELECT FROM pg_stat_activity WHERE datname = current_database() AND application_name NOT LIKE 'sluice%'))) ` + ownTablesSQL
 	// leftOutAfter lets a restore drop and make Sluice's tables beside indexed ones that are not in its dump.
 	leftOutAfter = time.Second
 )
