@@ -173,6 +173,7 @@ Entries keep the words of their time. [words](words.md) translates them. The dev
 | --- | --- |
 | [baseline](baseline.md) | the first complete version |
 | [level-6-figures](level-6-figures.md) | every run on one machine behind today's figures, with its commit |
+| [level-7-costs](level-7-costs.md) | the fixed code timed in turn with 0.5.0: the main job, standbys, a refusing carrier and faults |
 | [earlier-performance](earlier-performance.md) | every workload, the baseline, the peers and separate machines, before the orderer and its homes |
 | [latency](latency.md) | where the added wait goes |
 | [state-machine-cost](state-machine-cost.md), [replica-cost](replica-cost.md), [gateway-cost](gateway-cost.md), [stream](stream.md), [http-client](http-client.md) | CPU |
