@@ -105,6 +105,10 @@ One did not compile, and is caught now that it does. The list's test had only pa
 | the work that b9791818 brought back | nothing | 1 of 46 failed | `TestALine` [demanded that a follower commits](flaky-tests.md#tests-that-demanded-a-fold) |
 | 96dc02ca | other work, at a load of 60 to 110 | 2 of 49 failed, in 19 minutes | Both failed every time. The packages' version was still 0.4.0, and a change had [made an integer of the float 1e16](bugs/tiny-decimals-and-thresholds.md) |
 | 07c92eed, from a fresh clone | the slow stories | 1 of 49 failed, in 15 minutes | `TestOldRelayAfterResolve` failed in both its cases. A stale copy with no index was [taken to await a dump](bugs/order-breaks-a-restore.md) |
+| 285278d3, from a fresh clone | nothing | all 49 passed, in 13 minutes | |
+
+The slow stories ran whole at 79302e1d, four at a time on eight shared cores. Two that bound a real wait failed: `refused-searches-stall-the-leader` with 1.68 s against 1.5, and `reports-stall-the-whole-cluster` with 5.47 s against 5.
+Each passed alone on an idle machine at 285278d3. The load is the likely cause, and neither was run on 0693ddee under that load.
 
 Each job of tests now has a session of its own. Linux's autogroups had given the whole run one share of the CPU, and each of PostgreSQL's processes another.
 Beside one such rival a busy process got 12% of its core, and waited up to 148 ms. In its own session it got 48%, and waited 10 ms. Beside real tests the longest wait fell only from 37 ms to 23.
